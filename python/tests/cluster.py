@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 
 BINARY = os.environ.get("EPOCHKV_BINARY", "epochkv")
 TIMEOUT_SECONDS = 60
@@ -23,6 +24,8 @@ def wait_until(predicate):
 def pause_process(process_id):
     os.kill(process_id, signal.SIGSTOP)
     try:
+        threads = Path(f"/proc/{process_id}/task")
+        wait_until(lambda: all("State:\tT" in path.read_text() for path in threads.glob("*/status")))
         yield
     finally:
         os.kill(process_id, signal.SIGCONT)

@@ -25,6 +25,8 @@ def print_message(message):
 
 def describe_error(error):
     name = ERROR_NAMES.get(type(error), "failed")
+    if name == "lease_lost" and error.current:
+        name = "unknown"  # The call has written the lease, which has ended since.
     return {"error": name, "message": repr(error), "failed_condition": error.failed_condition or 0}
 
 

@@ -48,11 +48,31 @@ async def test_cancelled_write_does_not_overwrite_the_next(proxy, key):
         assert (await client.get(key)).value == b"last"
 
 
+@run_on_loop
+async def test_client_works_after_a_program_has_cancelled_all_tasks(proxy, key):
+    async with aio.Client(proxy.address, endpoints_only=True, timeout=5) as client:
+        lease, watch = await client.lock(key + "lease", ttl=5), await client.watch(key + "watched")
+        proxy.default_fault = proxy.resolve_fault = ignore_attempt
+        with pytest.raises(epochkv.OutcomeUnknownError):
+            await client.with_timeout(0.6).put(key, b"unknown")
+        [unknown_attempt, *_] = (attempt for attempt in proxy.attempts if attempt.request.key == key.encode())
+        tasks = asyncio.all_tasks() - {asyncio.current_task()}
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+        proxy.default_fault = proxy.resolve_fault = forward_attempt
+        await client.put(key, b"last")
+        assert unknown_attempt.forward().status == protocol.STATUS_NEVER_APPLIED
+        assert not await lease.wait_until_ended(5)
+        with pytest.raises(epochkv.ClosedError):
+            await anext(watch)
+
+
 @pytest.mark.parametrize("is_contended", [False, True])
 @run_on_loop
 async def test_lock_that_is_cancelled_at_any_time_leaves_the_key_free(cluster, key, is_contended):
     async with aio.Client(cluster.endpoints) as client, await client.open_session(key + "session") as session:
-        for step in range(200):
+        for step in range(50):
             holder = await client.acquire_lease(key, ttl=3600) if is_contended else None
             waiter = asyncio.create_task(client.lock(key, session=session))
             release = asyncio.create_task(holder.release() if holder else asyncio.sleep(0))

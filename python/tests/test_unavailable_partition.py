@@ -33,9 +33,11 @@ def delay_response(attempt):
 
 
 def acquire_leases(client, keys):
-    """Starts all acquisitions at once, on the event loop behind the blocking client."""
+    """Runs on the event loop behind the blocking client. Each lease's renewal is due within the outage."""
     core = client._core
-    core.loop.run(lambda: asyncio.gather(*(core.client.acquire_lease(key, ttl=3 * TTL_SECONDS) for key in keys)))
+    for start in range(0, len(keys), 500):
+        calls = [core.client.acquire_lease(key, ttl=7 * TTL_SECONDS) for key in keys[start : start + 500]]
+        core.loop.run(lambda calls=calls: asyncio.gather(*calls))
 
 
 def test_unavailable_partition_ends_no_other_lease(tmp_path):

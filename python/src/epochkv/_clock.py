@@ -2,32 +2,24 @@
 
 import sys
 import time
-from typing import NamedTuple
 
-
-class Instant(NamedTuple):
-    """Readings in seconds of a clock that counts suspends, and of one that is never slewed."""
-
-    boot: float
-    raw: float
-
-    def get_elapsed(self) -> float:
-        """Returns the larger of the two clocks' elapsed times."""
-        now = read_clocks()
-        return max(now.boot - self.boot, now.raw - self.raw)
+Instant = tuple[float, float]
+"""Readings in seconds of a clock that counts suspends, and of one that is never slewed."""
 
 
 def read_clocks() -> Instant:
     if sys.platform == "linux":
-        return Instant(time.clock_gettime(time.CLOCK_BOOTTIME), time.clock_gettime(time.CLOCK_MONOTONIC_RAW))
-    return Instant(time.time(), time.monotonic())
+        return time.clock_gettime(time.CLOCK_BOOTTIME), time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+    return time.time(), time.monotonic()
 
 
-class Deadline(NamedTuple):
-    """The time duration seconds after start."""
+def read_boot_time() -> float:
+    return read_clocks()[0]
 
-    start: Instant
-    duration: float
 
-    def get_remaining(self) -> float:
-        return max(self.duration - self.start.get_elapsed(), 0.0)
+def get_remaining(start: Instant, duration: float) -> float:
+    """Returns the part of duration that has elapsed on neither clock since start."""
+    boot_time, raw_time = read_clocks()
+    boot_elapsed, raw_elapsed = boot_time - start[0], raw_time - start[1]
+    remaining = duration - (boot_elapsed if boot_elapsed > raw_elapsed else raw_elapsed)
+    return remaining if remaining > 0 else 0.0

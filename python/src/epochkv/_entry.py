@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from .api import protocol_pb2
 from .api.request_pb2 import Response
 
+_ERRORS = "surrogateescape"
+
 
 @dataclass(frozen=True, slots=True)
 class Entry:
@@ -70,15 +72,15 @@ class BulkResult:
 
 
 def encode_key(key: str) -> bytes:
-    return key.encode("utf-8", "surrogateescape")
+    return key.encode("utf-8", _ERRORS)
 
 
 def decode_key(key: bytes) -> str:
-    return key.decode("utf-8", "surrogateescape")
+    return key.decode("utf-8", _ERRORS)
 
 
 def decode_entry(key: str, state: protocol_pb2.Record | Response) -> Entry:
-    holder, session_key = decode_key(state.holder), decode_key(state.session_key)
+    holder, session_key = state.holder.decode("utf-8", _ERRORS), state.session_key.decode("utf-8", _ERRORS)
     return Entry(
         key, state.value, state.version, state.token, holder, state.ttl_ms / 1000, session_key, state.holder_count
     )

@@ -90,7 +90,7 @@ class CallbackThread:
     """Runs the loss callbacks of one client in order, so that none delays a renewal."""
 
     def __init__(self) -> None:
-        self._callbacks: queue.Queue[Callable[[], object] | None] = queue.Queue()
+        self._callbacks: queue.SimpleQueue[Callable[[], object]] = queue.SimpleQueue()
         self._mutex = threading.Lock()
         self._thread: threading.Thread | None = None
         self._is_closed = False
@@ -109,11 +109,14 @@ class CallbackThread:
         """Lets the thread exit once it has been idle for a second."""
         self._is_closed = True
         if self._thread:
-            self._callbacks.put(None)
+            self._callbacks.put(lambda: None)
 
     def wait_until_idle(self) -> None:
-        if self._thread:
-            self._callbacks.join()
+        if thread := self._thread:
+            is_idle = threading.Event()
+            self._callbacks.put(is_idle.set)
+            while thread.is_alive() and not is_idle.wait(0.1):
+                pass
 
     def _run_callbacks(self) -> None:
         while True:
@@ -123,11 +126,9 @@ class CallbackThread:
                 self._thread = None
                 return
             try:
-                if callback:
-                    callback()
+                callback()
             except BaseException:  # A callback's SystemExit must not end the thread of the others.
                 logger.exception("the loss callback %r failed", callback)
-            self._callbacks.task_done()
 
 
 _callback_threads: weakref.WeakSet[CallbackThread] = weakref.WeakSet()

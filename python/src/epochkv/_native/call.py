@@ -6,11 +6,11 @@ from typing import TYPE_CHECKING
 
 from ..api import protocol_pb2 as protocol
 from ..api.request_pb2 import Request, Response
+from .routes import Route, hash_key
 
 if TYPE_CHECKING:
     from .._errors import Error
     from .node import Node
-    from .routes import Route
 
 # A node has one queue of held calls for each of these. The first two are classes of the protocol.
 RENEWAL_QUEUE, CALL_QUEUE, POLL_QUEUE = range(3)
@@ -33,43 +33,47 @@ _QUEUE_BY_OPERATION = {
 class Call:
     """A call is held by node, sent to it if attempt_id is not 0, or else waits for a review. Times are monotonic."""
 
-    # These defaults spare most calls their assignment.
-    partition = 0
-    """The partition that the call addresses as a whole, or 0 if it follows key_hash through splits."""
-    route: "Route | None" = None
-    node: "Node | None" = None
-    attempt_id = 0
-    earlier_attempts: tuple[tuple["Node", int], ...] = ()
-    unknown_count = 0
-    """The number of a write's attempts that may have applied, or may still apply."""
-    seen_time = -math.inf
-    """The time at which the client received the write's seen version."""
-    failure_count = 0
-    due_time = 0.0
-    """The time at which the node should answer the attempt."""
-    review_time = 0.0
-    """The call needs no review before this time, unless a route or a node changes."""
-    retry_time = math.inf
-    """The end of the backoff after a rejection. It is infinite unless the call is backing off."""
-    last_error: "Error | None" = None
-    response: Response | None = None
-
     def __init__(
         self,
         request: Request,
-        key_hash: int,
+        partition: int,
         is_write: bool,
         start_time: float,
         timeout: float,
         future: asyncio.Future[Response],
     ) -> None:
         self.request = request
-        self.key_hash = key_hash
+        operation = self.operation = request.operation
+        if partition or operation == protocol.OPERATION_PROBE:
+            self.key_hash = request.route_hash
+        elif operation == protocol.OPERATION_TRANSACTION:
+            self.key_hash = hash_key(next(iter(list_keys(request)), b""))
+        else:
+            self.key_hash = hash_key(request.key)
         self.is_write = is_write
         self.start_time = start_time
         self.deadline = start_time + timeout
         self.future = future
-        self.queue_index = _QUEUE_BY_OPERATION.get(request.operation, CALL_QUEUE)
+        # The partition that the call addresses as a whole, or 0 if it follows key_hash through splits.
+        self.partition = partition
+        self.route: Route | None = None
+        self.node: Node | None = None
+        self.attempt_id = 0
+        self.earlier_attempts: tuple[tuple[Node, int], ...] = ()
+        # The number of a write's attempts that may have applied, or may still apply.
+        self.unknown_count = 0
+        self.failure_count = 0
+        # The time at which the client received the write's seen version.
+        self.seen_time = -math.inf
+        # The time at which the node should answer the attempt.
+        self.due_time = 0.0
+        # The call needs no review before this time, unless a route or a node changes.
+        self.review_time = 0.0
+        # The end of the backoff after a rejection. It is infinite unless the call is backing off.
+        self.retry_time = math.inf
+        self.last_error: Error | None = None
+        self.response: Response | None = None
+        self.queue_index = _QUEUE_BY_OPERATION.get(operation, CALL_QUEUE)
         if self.queue_index == RENEWAL_QUEUE and len(request.value) > _MAX_RENEWAL_VALUE_BYTES:
             self.queue_index = CALL_QUEUE
 

@@ -11,8 +11,8 @@ from typing import Any, cast
 
 from google.protobuf.message import DecodeError
 
-from .._tls import check_server_role
 from ..api.request_pb2 import Response
+from .tls_layer import TLSLayer
 
 MAX_FRAME_BYTES = 5 << 20
 _MAX_UNSENT_BYTES = 512 << 10
@@ -26,8 +26,9 @@ class Connection(asyncio.Protocol):
     on_input gets the complete responses of each read, even if there are none. on_drain follows the end of is_full.
     """
 
-    def __init__(self, tls_context: SSLContext | None) -> None:
+    def __init__(self, tls_context: SSLContext | None, host: str) -> None:
         self.tls_context = tls_context
+        self._tls = TLSLayer(tls_context, host) if tls_context else None
         self.is_full = False
         self.on_input: Callable[[list[Response]], object] = lambda _: None
         self.on_drain: Callable[[], object] = lambda: None
@@ -36,6 +37,16 @@ class Connection(asyncio.Protocol):
         self._input = bytearray()
         self._output = bytearray()
         self._is_writing_paused = False
+
+    async def shake_hands(self) -> None:
+        """Completes the handshake of TLS, if the connection has that."""
+        events: asyncio.Queue[object] = asyncio.Queue()
+        self.on_input = self.on_close = events.put_nowait
+        self.data_received(b"")
+        while self._tls and not self._tls.is_established:
+            self._transport.write(self._tls.encrypt(b""))
+            if isinstance(error := await events.get(), Exception):
+                raise error
 
     def send_frame(self, payload: bytes) -> None:
         output = self._output
@@ -59,6 +70,12 @@ class Connection(asyncio.Protocol):
         self.on_close(error or ConnectionError("the node has closed the connection"))
 
     def data_received(self, data: bytes) -> None:
+        if self._tls:
+            try:
+                data = self._tls.decrypt(data)
+            except OSError as error:
+                self._fail(error)
+                return
         if self._input:
             self._input += data
             if len(self._input) < 4 or len(self._input) < 4 + _LENGTH.unpack_from(self._input)[0]:
@@ -76,8 +93,7 @@ class Connection(asyncio.Protocol):
                 responses.append(Response.FromString(data[offset + 4 : end]))
                 offset = end
         except DecodeError as error:
-            self.on_close(ConnectionError(f"the input is no frame of a node of release 0.4.0 or later: {error}"))
-            self.close()
+            self._fail(ConnectionError(f"the input is no frame of a node of release 0.4.0 or later: {error}"))
             return
         self._input[:] = data[offset:]
         self.on_input(responses)
@@ -89,10 +105,14 @@ class Connection(asyncio.Protocol):
         self._is_writing_paused = self.is_full = False
         self.on_drain()
 
+    def _fail(self, error: Exception) -> None:
+        self.on_close(error)
+        self.close()
+
     def _flush_output(self) -> None:
         output, self._output = self._output, bytearray()
         if not self._transport.is_closing():
-            self._transport.write(output)
+            self._transport.write(self._tls.encrypt(output) if self._tls else output)
             if self.is_full and not self._is_writing_paused:
                 self.resume_writing()
 
@@ -110,15 +130,9 @@ async def open_connection(address: str, tls_context: SSLContext | None, rotation
             break
     else:
         plain = await _connect_socket(last_candidate)
-    transport, connection = await asyncio.get_running_loop().create_connection(
-        lambda: Connection(tls_context), sock=plain, ssl=tls_context, server_hostname=host if tls_context else None
+    _, connection = await asyncio.get_running_loop().create_connection(
+        lambda: Connection(tls_context, host), sock=plain
     )
-    if tls_context:
-        try:
-            check_server_role(transport.get_extra_info("peercert"))
-        except OSError:
-            connection.close()
-            raise
     return connection
 
 

@@ -15,16 +15,16 @@ from .._errors import ClosedError, Error, OutcomeUnknownError, OverloadedError, 
 from .._tls import Credentials
 from ..api import protocol_pb2 as protocol
 from ..api.request_pb2 import Request, Response
-from .call import POLL_QUEUE, RENEWAL_QUEUE, Call, list_keys
-from .connection import MAX_FRAME_BYTES
+from .call import POLL_QUEUE, RENEWAL_QUEUE, Call
 from .node import OVERDUE_SECONDS, Node, describe_response
 from .router import Router
-from .routes import Route, hash_key
+from .routes import Route
 from .unresolved import UnresolvedWrites, is_plain_renewal
 
 _REVIEW_INTERVAL_SECONDS = 0.05
-# Reviews take at most this share of the time, however many calls wait.
+# If many calls wait, reviews are spaced so that they take this share of the time.
 _MAX_REVIEW_SHARE = 0.2
+_MAX_LOOP_DELAY_SECONDS = 0.5
 _STALL_SECONDS = 1.25
 # The node of a long poll is pinged after this long without a response.
 _POLL_SILENCE_SECONDS = 1.0
@@ -33,8 +33,6 @@ _MAX_SEEN_VERSION_AGE_SECONDS = 7.0
 _MAX_RENEWAL_SEEN_VERSION_AGE_SECONDS = 20.0
 _IDEMPOTENCY_GRACE_SECONDS = 60.0
 _CLOSE_TIMEOUT_SECONDS = 0.5
-# The fields that the engine adds to a request fit in this.
-_MAX_HEADER_BYTES = 128
 
 _OUTCOMES = frozenset(
     (
@@ -72,6 +70,8 @@ class Engine:
         # The message of the ClosedError of each new call. It is empty while the client is open.
         self.closed_error = ""
         self.on_succession: Callable[[str], object] = lambda _: None
+        # The recent lateness of the event loop's timers. A response can wait unread for that long.
+        self.loop_delay = 0.0
         self._client_id = int.from_bytes(os.urandom(8)) | 1
         self._sequences = itertools.count(1)
         self._calls: dict[Call, None] = {}
@@ -95,27 +95,13 @@ class Engine:
         loop = self.loop
         if self.closed_error or loop is not asyncio.get_running_loop():
             raise ClosedError(self.closed_error or "the client belongs to the event loop of its first call")
-        operation = request.operation
-        if partition or operation == protocol.OPERATION_PROBE:
-            key_hash = request.route_hash
-        elif operation == protocol.OPERATION_TRANSACTION:
-            key_hash = hash_key(next(iter(list_keys(request)), b""))
-        else:
-            key_hash = hash_key(request.key)
-        if request.ByteSize() > MAX_FRAME_BYTES - _MAX_HEADER_BYTES:
-            raise _errors.TooLargeError(f"the request has {request.ByteSize()} bytes, expected under {MAX_FRAME_BYTES}")
         now = time.monotonic()
-        call = Call(request, key_hash, is_write, now, timeout, loop.create_future())
-        if partition:
-            call.partition = partition
+        call = Call(request, partition, is_write, now, timeout, loop.create_future())
         try:
             if self.unresolved.barriers and is_ordered:
                 await self.wait_for_earlier_writes(request, timeout, is_write)
                 now = time.monotonic()
-            self._calls[call] = None
-            if self._review_timer is None:
-                self._review_timer = loop.call_later(_REVIEW_INTERVAL_SECONDS, self._review_calls)
-            self._dispatch_call(call, now)
+            self._start_call(call, now)
             return await call.future
         except BaseException as error:
             self._remove_call(call)
@@ -129,6 +115,13 @@ class Engine:
                     message = f"an earlier call with this idempotency_key may have applied: {error}"
                     raise OutcomeUnknownError(message) from error
             raise
+
+    def start_renewal(self, request: Request, timeout: float) -> Call:
+        """Like execute for a plain renewal, which needs neither an order nor a resolution, and so no task."""
+        now = time.monotonic()
+        call = Call(request, 0, True, now, timeout, self.loop.create_future())
+        self._start_call(call, now)
+        return call
 
     async def wait_for_earlier_writes(self, request: Request, timeout: float, is_write: bool) -> None:
         if tasks := self.unresolved.list_blocking_tasks(request, is_write):
@@ -145,7 +138,7 @@ class Engine:
         self.closed_error = "the client is closed"
         tasks = set(self.router.tasks)
         for call in list(self._calls):
-            self._fail_call(call, ClosedError(self.closed_error))
+            self.fail_call(call, ClosedError(self.closed_error))
         for task in tasks:
             task.cancel()
         for node in self.router.nodes.values():
@@ -173,18 +166,18 @@ class Engine:
 
     def fail_unrouted_calls(self, error: Error) -> None:
         for call in [call for call in self._calls if call.route is None]:
-            self._fail_call(call, error)
+            self.fail_call(call, error)
 
     def handle_succession(self, error: Error, has_reached_predecessor: bool) -> None:
         """Ends the handles and the calls of the replaced cluster. Reads of one key continue in its successor."""
         self.unresolved.record_succession(has_reached_predecessor)
         self.on_succession(str(error))
         for call in list(self._calls):
-            if call.request.operation == protocol.OPERATION_GET:
+            if call.operation == protocol.OPERATION_GET:
                 self._leave_node(call)
                 call.request.cluster_id, call.route, call.retry_time = 0, None, math.inf
             elif call.request.cluster_id:
-                self._fail_call(call, error)
+                self.fail_call(call, error)
 
     def expire_call(self, call: Call) -> None:
         route, router = call.route, self.router
@@ -194,7 +187,7 @@ class Engine:
         elif call.node is None:
             causes += [node.last_error for node in router.endpoints]
         cause = next(filter(None, causes), UnavailableError("no response"))
-        self._fail_call(call, type(cause)(f"no outcome within {call.deadline - call.start_time:.3g} s: {cause}"))
+        self.fail_call(call, type(cause)(f"no outcome within {call.deadline - call.start_time:.3g} s: {cause}"))
 
     def handle_response(self, call: Call, node: Node, response: Response, now: float) -> None:
         status = response.status
@@ -210,8 +203,10 @@ class Engine:
             self._handle_rejection(call, route, node, response, now)
             return
         node.outcome_time, route.stall_time = now, math.inf
-        if call.queue_index != POLL_QUEUE and response.commit_version >= route.seen_version:
-            route.seen_version, route.seen_time = response.commit_version, now
+        if call.queue_index != POLL_QUEUE:
+            route.seen_time, version = now, response.commit_version
+            if version > route.seen_version:
+                route.seen_version = version
         if call.failure_count:
             route.record_retry_success()
             self.schedule_review()
@@ -221,7 +216,7 @@ class Engine:
         request, status, description = call.request, response.status, describe_response(node.address, response)
         if status in _FINAL_REJECTIONS:
             call.unknown_count -= call.is_write
-            self._fail_call(call, _FINAL_REJECTIONS[status](response.message))
+            self.fail_call(call, _FINAL_REJECTIONS[status](response.message))
             return
         call.last_error = (OverloadedError if status == protocol.STATUS_OVERLOADED else UnavailableError)(description)
         if status in (protocol.STATUS_REDIRECT, protocol.STATUS_OVERLOADED, protocol.STATUS_WRONG_CLUSTER):
@@ -230,7 +225,7 @@ class Engine:
             call.unknown_count -= call.is_write
             is_key_used = request.idempotency_key and not (response.is_seen_version_stale and self._is_new(call, now))
             if call.unknown_count or is_key_used or not call.is_write:
-                self._fail_call(call, call.last_error)
+                self.fail_call(call, call.last_error)
                 return
             route.seen_version, route.seen_time, call.seen_time = response.commit_version, now, -math.inf
         if status == protocol.STATUS_REDIRECT and request.operation == protocol.OPERATION_WATCH:
@@ -262,11 +257,17 @@ class Engine:
             now - call.start_time < _IDEMPOTENCY_GRACE_SECONDS or not call.request.idempotency_key
         )
 
+    def _start_call(self, call: Call, now: float) -> None:
+        self._calls[call] = None
+        if self._review_timer is None:
+            self._review_timer = self.loop.call_later(_REVIEW_INTERVAL_SECONDS, self._review_calls)
+        self._dispatch_call(call, now)
+
     def _dispatch_call(self, call: Call, now: float) -> None:
         """Passes call, which no node has, to a node if it can. Otherwise the next review tries again."""
         router, request = self.router, call.request
         if self.closed_error:
-            self._fail_call(call, ClosedError(self.closed_error))
+            self.fail_call(call, ClosedError(self.closed_error))
             return
         route = call.route = router.table.find_route(call.key_hash)
         if route is None:
@@ -275,17 +276,19 @@ class Engine:
         if request.cluster_id != router.cluster_id:
             if request.cluster_id:
                 message = f"the client is in cluster {router.cluster_id:016x}, expected {request.cluster_id:016x}"
-                self._fail_call(call, WrongClusterError(message))
+                self.fail_call(call, WrongClusterError(message))
                 return
             request.cluster_id = router.cluster_id
-        if request.operation == protocol.OPERATION_ROUTES:
+        if call.operation == protocol.OPERATION_ROUTES:
             self._finish_call(call, Response())  # The caller has waited for the route of its key.
             return
         if call.partition and call.partition != route.partition:
             lost = _errors.HistoryLostError(f"partition {call.partition} is not a partition of the cluster")
-            self._fail_call(call, PartitionSplitError() if route.partition > call.partition else lost)
+            self.fail_call(call, PartitionSplitError() if route.partition > call.partition else lost)
             return
-        is_relayed = request.allow_forwarding = not route.owner.is_responsive or router.endpoints_only
+        is_relayed = not route.owner.is_responsive or router.endpoints_only
+        if is_relayed or now != call.start_time:
+            request.allow_forwarding = is_relayed
         node = router.select_relay(route, now) if is_relayed else route.owner
         if node is None:
             self._schedule_first_review(call, now)
@@ -302,7 +305,7 @@ class Engine:
         request = call.request
         idempotency_key = request.idempotency_key
         if idempotency_key and self.unresolved.is_outcome_lost(idempotency_key, now):
-            self._fail_call(call, UnavailableError("a restore has dropped the outcomes of idempotency keys"))
+            self.fail_call(call, UnavailableError("a restore has dropped the outcomes of idempotency keys"))
             return False
         if now - call.seen_time > _MAX_SEEN_VERSION_AGE_SECONDS and self._is_new(call, now):
             age = now - route.seen_time
@@ -327,21 +330,25 @@ class Engine:
             except (Error, PartitionSplitError) as error:
                 for waiter in waiters:
                     if isinstance(error, _errors.PermissionDeniedError | _errors.InvalidError):
-                        self._fail_call(waiter, error)
+                        self.fail_call(waiter, error)
                     elif isinstance(error, UnavailableError | OverloadedError):
                         waiter.last_error = error
-            route.probe_waiters, now = None, time.monotonic()
+
+        def dispatch_waiters(_: object) -> None:
+            waiters, route.probe_waiters, now = route.probe_waiters or [], None, time.monotonic()
             for waiter in waiters:
                 if waiter in self._calls and waiter.node is None and waiter.retry_time == math.inf:
                     self._dispatch_call(waiter, now)
 
         if route.probe_waiters is None:
             route.probe_waiters = []
-            self.router.start_task(fetch_seen_version(route.probe_waiters))
+            self.router.start_task(fetch_seen_version(route.probe_waiters)).add_done_callback(dispatch_waiters)
         route.probe_waiters.append(call)
 
     def _review_calls(self) -> None:
-        now = time.monotonic()
+        now, start_cpu_time = time.monotonic(), time.thread_time()
+        lateness = self.loop.time() - self._review_timer.when() if self._review_timer else 0.0
+        self.loop_delay = max(min(lateness, _MAX_LOOP_DELAY_SECONDS), self.loop_delay * 0.8)
         is_full, self._needs_full_review, self._review_timer = self._needs_full_review, False, None
         calls = [call for call in self._calls if is_full or call.review_time <= now or call.deadline <= now]
         calls.sort(key=lambda call: call.queue_index)  # Renewals get their partition's retries first.
@@ -367,7 +374,7 @@ class Engine:
             if stalled_routes:
                 self.router.subscribe_to_routes(stalled_routes, now)
         finally:
-            pause = (time.monotonic() - now) / _MAX_REVIEW_SHARE
+            pause = min((time.thread_time() - start_cpu_time) / _MAX_REVIEW_SHARE, _MAX_LOOP_DELAY_SECONDS)
             self._earliest_review_time = now + pause
             if self._calls and self._review_timer is None:
                 self._review_timer = self.loop.call_later(max(pause, _REVIEW_INTERVAL_SECONDS), self._review_calls)
@@ -397,7 +404,7 @@ class Engine:
         return owner.last_error is not None or now - owner.failure_time > OVERDUE_SECONDS
 
     def _review_attempt(self, call: Call, route: Route, node: Node, nodes: dict[Node, bool], now: float) -> bool:
-        overdue_time = now - call.due_time - node.request_delay - node.round_trip
+        overdue_time = now - call.due_time - node.request_delay - node.round_trip - 2 * self.loop_delay
         if call.attempt_id == 0 or overdue_time < OVERDUE_SECONDS:
             nodes[node] = nodes.get(node, False) or now - node.heard_time > _POLL_SILENCE_SECONDS
             if call.attempt_id and call.queue_index == POLL_QUEUE:
@@ -437,7 +444,7 @@ class Engine:
         if not call.future.done():
             call.future.set_result(response)
 
-    def _fail_call(self, call: Call, error: Exception) -> None:
+    def fail_call(self, call: Call, error: Exception) -> None:
         self._remove_call(call)
         if not call.future.done():
             call.future.set_exception(type(error)(*error.args))

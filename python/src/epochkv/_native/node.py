@@ -8,12 +8,12 @@ import ssl
 import time
 from typing import TYPE_CHECKING
 
-from .._errors import Error, UnavailableError
+from .._errors import Error, TooLargeError, UnavailableError
 from ..api import protocol_pb2 as protocol
 from ..api.connection_pb2 import Hello
 from ..api.request_pb2 import Request, Response
 from .call import CALL_QUEUE, POLL_QUEUE, RENEWAL_QUEUE, Call
-from .connection import Connection, open_connection
+from .connection import MAX_FRAME_BYTES, Connection, open_connection
 
 if TYPE_CHECKING:
     from .router import Router
@@ -72,6 +72,7 @@ class Node:
         if self.can_dial(now):
             self.dial_time = now
             self.dial_task = self._router.start_task(self._dial())
+            self.dial_task.add_done_callback(self._end_dial)
 
     def disconnect(self, error: Error | None = None) -> None:
         if self.connection:
@@ -91,7 +92,9 @@ class Node:
             return
         if self._ping_times:
             silence = now - max(next(iter(self._ping_times.values())), self.heard_time)
-            if self.is_responsive and silence > _PING_TIMEOUT_SECONDS + 2 * self.round_trip:
+            if self.is_responsive and silence > _PING_TIMEOUT_SECONDS + 2 * (
+                self.round_trip + self._router.engine.loop_delay
+            ):
                 self.is_responsive, self.failure_time = False, now
                 self.last_error = UnavailableError(f"{self.address} does not answer a ping")
                 self._router.engine.schedule_review()
@@ -161,11 +164,15 @@ class Node:
                 return
             request.timeout_ms = int((call.deadline - now) * 1000) + 1
         call.attempt_id = request.call_id = self._last_call_id = self._last_call_id + 1
+        if len(payload := request.SerializeToString()) > MAX_FRAME_BYTES:
+            message = f"the request has {len(payload)} bytes, expected at most {MAX_FRAME_BYTES}"
+            self._router.engine.fail_call(call, TooLargeError(message))
+            return
         self.attempts[call.attempt_id] = call
         call.unknown_count += call.is_write
         call.due_time = now + request.wait_ms / 1000 if call.queue_index == POLL_QUEUE else now
         call.review_time = now + OVERDUE_SECONDS
-        connection.send_frame(request.SerializeToString())
+        connection.send_frame(payload)
         if connection.is_full:
             self.is_limited = True
 
@@ -256,12 +263,14 @@ class Node:
             connection.on_drain = lambda: self.release_calls(time.monotonic())
             connection.on_close = lambda cause: self.fail_connection(UnavailableError(f"{self.address}: {cause!r}"))
             self._mark_responsive()
-        finally:
-            self.dial_task = None
-            self._router.engine.schedule_review()
+
+    def _end_dial(self, _: object) -> None:
+        self.dial_task = None
+        self._router.engine.schedule_review()
 
     async def _shake_hands(self, connection: Connection) -> str:
         """Returns the node's name once it has greeted from the client's cluster, or from its successor."""
+        await connection.shake_hands()
         inputs: asyncio.Queue[Response | Exception] = asyncio.Queue()
         connection.on_input = lambda responses: [*map(inputs.put_nowait, responses)]
         connection.on_close = inputs.put_nowait

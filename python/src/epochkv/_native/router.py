@@ -39,9 +39,13 @@ class _QuerySeries:
     """Consecutive ROUTES requests, of which one is in progress at a time."""
 
     def __init__(self) -> None:
-        self.is_running = False
+        self.task: asyncio.Task[None] | None = None
         self.failure_count = 0
         self.failure_times: dict[Node, float] = {}
+
+    @property
+    def is_running(self) -> bool:
+        return self.task is not None and not self.task.done()
 
 
 class Router:
@@ -61,7 +65,7 @@ class Router:
         self.tasks: set[asyncio.Task[None]] = set()
         self._lookups, self._subscriptions = _QuerySeries(), _QuerySeries()
         self._last_dial_time = -math.inf
-        self._is_maintained = False
+        self._maintenance: asyncio.Task[None] | None = None
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Runs coroutine until the client closes, at the longest."""
@@ -175,9 +179,8 @@ class Router:
 
     def _dial_next_node(self, candidates: list[Node], now: float) -> None:
         """Staggers the dials, so that a silent node delays the search little, and a fleet does not dial all nodes."""
-        if not self._is_maintained:
-            self._is_maintained = True
-            self.start_task(self._maintain_connections())
+        if self._maintenance is None or self._maintenance.done():
+            self._maintenance = self.start_task(self._maintain_connections())
         dial_count, dialable = 0, []
         for node in candidates:
             dial_count += node.dial_task is not None
@@ -195,8 +198,7 @@ class Router:
         self, series: _QuerySeries, preferred: list[Node], build_request: Callable[[], Request], now: float
     ) -> None:
         if not series.is_running and (node := self._select_node(preferred, series.failure_times, now)):
-            series.is_running = True
-            self.start_task(self._run_query(series, node, build_request()))
+            series.task = self.start_task(self._run_query(series, node, build_request()))
 
     async def _run_query(self, series: _QuerySeries, node: Node, request: Request) -> None:
         request.operation, request.cluster_id = protocol.OPERATION_ROUTES, self.cluster_id
@@ -219,7 +221,6 @@ class Router:
             backoff = min(0.01 * 2 ** min(series.failure_count, 8), 0.25) * random.uniform(0.5, 1)
             await asyncio.sleep(start_time + backoff - now)
         finally:
-            series.is_running = False
             self.engine.schedule_review()
 
     async def _maintain_connections(self) -> None:

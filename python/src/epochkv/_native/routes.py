@@ -9,6 +9,7 @@ if TYPE_CHECKING:
     from .call import Call
     from .node import Node
 
+_OPENING_BRACE = ord("{")
 _RETRIES_PER_SECOND = 10
 # A split is forgotten if its child has been stalled for this long, and the nodes still name the parent.
 _LOST_SPLIT_SECONDS = 3.0
@@ -21,7 +22,7 @@ def find_tag(key: bytes) -> bytes:
 
 
 def hash_key(key: bytes) -> int:
-    return xxh3_64_intdigest(find_tag(key) or key)
+    return xxh3_64_intdigest((find_tag(key) or key) if _OPENING_BRACE in key else key)
 
 
 def is_within(partition: int, ancestor: int) -> bool:

@@ -31,7 +31,7 @@ def is_plain_renewal(request: Request) -> bool:
 
 @dataclass(eq=False)
 class _Barrier:
-    """Without a task, it belongs to a write with an idempotency key, which its caller may still repeat."""
+    """That of a write with an idempotency key has no task at first, because its caller may still repeat it."""
 
     keys: list[bytes]
     resolution: Request | None = None
@@ -93,9 +93,9 @@ class UnresolvedWrites:
         cluster_id, expiry = self._unknown_keys.get(idempotency_key, (0, -math.inf))
         return now < self._all_keys_lost_until or (now < expiry and cluster_id != self._engine.router.cluster_id)
 
-    def give_back(self, key: bytes, cluster_id: int, ticket: int, token: int) -> asyncio.Task[None]:
+    def give_back(self, key: bytes, cluster_id: int, ticket: int, token: int) -> None:
         """Cancels ticket, or else releases token, in the background. Later calls on key wait for that."""
-        return self._start_task(self._add_barrier([key], None), self._give_back(key, cluster_id, ticket, token))
+        self._start_task(self._add_barrier([key], None), self._give_back(key, cluster_id, ticket, token))
 
     def list_blocking_tasks(self, request: Request, is_write: bool) -> list[asyncio.Task[None]]:
         """Returns the tasks that must end before request is sent. It starts those of idempotency keys for a write."""
@@ -118,8 +118,8 @@ class UnresolvedWrites:
         return {barrier for key in keys for barrier in self.barriers.get(key, ())}
 
     def _is_repeated(self, barrier: _Barrier, request: Request) -> bool:
-        resolution = barrier.resolution
-        return barrier.task is None and resolution is not None and resolution.idempotency_key == request.idempotency_key
+        idempotency_key = barrier.resolution.idempotency_key if barrier.resolution is not None else b""
+        return barrier.task is None and b"" != idempotency_key == request.idempotency_key
 
     def _add_barrier(self, keys: list[bytes], resolution: Request | None) -> _Barrier:
         barrier = _Barrier(keys, resolution)
@@ -139,10 +139,17 @@ class UnresolvedWrites:
         if barrier.task is None and barrier.resolution is not None:
             self._start_task(barrier, self._resolve_write(barrier.resolution, is_acquisition=False))
 
-    def _start_task(self, barrier: _Barrier, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def _start_task(self, barrier: _Barrier, coroutine: Coroutine[Any, Any, None]) -> None:
         barrier.task = self._engine.router.start_task(coroutine)
-        barrier.task.add_done_callback(lambda _: self._remove_barrier(barrier))
-        return barrier.task
+        barrier.task.add_done_callback(lambda task: self._end_task(barrier, task.cancelled()))
+
+    def _end_task(self, barrier: _Barrier, is_cancelled: bool) -> None:
+        if is_cancelled and barrier.resolution is not None:
+            barrier.task = (
+                None  # A program can cancel all tasks, and then write. That write starts the resolution again.
+            )
+        else:
+            self._remove_barrier(barrier)
 
     async def _resolve_write(self, resolution: Request, is_acquisition: bool) -> None:
         outcome = await self._fetch_outcome(resolution, is_write=False)

@@ -6,15 +6,15 @@ import math
 from typing import Any
 
 from .._arguments import attach_session
-from .._clock import Deadline, Instant, read_clocks
+from .._clock import Instant, get_remaining, read_boot_time, read_clocks
 from .._entry import decode_entry, decode_key
 from .._errors import (
     ClosedError,
+    Error,
     HistoryLostError,
     InvalidError,
     LeaseHeldError,
     LeaseLostError,
-    NotAppliedError,
     OutcomeUnknownError,
     OverloadedError,
     UnavailableError,
@@ -42,7 +42,7 @@ class Acquisition:
             attach_session(request, session)
         if session is not None and session._caller.engine is not caller.engine:
             raise InvalidError(f"session {session.key!r} belongs to another client")
-        self._deadline = Deadline(read_clocks(), timeout)
+        self._start_time, self._timeout = read_clocks(), timeout
         self._ticket = self._token = 0
 
     async def acquire_lease(self) -> Lease:
@@ -54,11 +54,11 @@ class Acquisition:
             grant = await self._caller.write(request, self._get_timeout())
             self._ticket, self._token = grant.ticket, grant.token
             if grant.token == 0:
-                self._token = await self._wait_for_grant(send_time.boot)
+                self._token = await self._wait_for_grant(send_time[0])
                 send_time, grant = await self._renew_grant()
             return await self._start_lease(send_time, grant)
         except BaseException as error:
-            has_ended = isinstance(error, LeaseLostError) and (self._session is None or self._session.is_held())
+            has_ended = isinstance(error, LeaseLostError) and error.is_lease_lost
             if self._ticket | self._token and not has_ended and request.operation != protocol.OPERATION_LEASE_RENEW:
                 self._caller.engine.unresolved.give_back(request.key, request.cluster_id, self._ticket, self._token)
             self._ticket = self._token = 0
@@ -75,10 +75,10 @@ class Acquisition:
                     raise ClosedError(engine.closed_error) from error
                 if self._session:
                     self._session.check_held()
-                if self._deadline.get_remaining() == 0:
+                if get_remaining(self._start_time, self._timeout) == 0:
                     if withdrawals := engine.unresolved.list_blocking_tasks(template, is_write=False):
                         await asyncio.wait(withdrawals, timeout=_WITHDRAWAL_SECONDS)
-                    message = f"lock {decode_key(template.key)!r}: no grant within {self._deadline.duration:g} s"
+                    message = f"lock {decode_key(template.key)!r}: no grant within {self._timeout:g} s"
                     raise UnavailableError(f"{message}: {error}") from error
             await asyncio.sleep(0.05)
 
@@ -99,8 +99,8 @@ class Acquisition:
     def _get_timeout(self) -> float:
         if self._session:
             self._session.check_held()
-        if (remaining := self._deadline.get_remaining()) == 0:
-            raise UnavailableError(f"the key is still held after {self._deadline.duration:g} s")
+        if (remaining := get_remaining(self._start_time, self._timeout)) == 0:
+            raise UnavailableError(f"the key is still held after {self._timeout:g} s")
         return remaining
 
     def _build_request(self, operation: protocol.Operation, **fields: Any) -> Request:
@@ -109,13 +109,13 @@ class Acquisition:
     async def _wait_for_grant(self, refresh_time: float) -> int:
         period = self._request.ttl_ms / 1000 / RENEWALS_PER_TTL
         while True:
-            wait = min(refresh_time + period - read_clocks().boot, _LONG_POLL_SECONDS)
+            wait = min(refresh_time + period - read_boot_time(), _LONG_POLL_SECONDS)
             request = self._build_request(protocol.OPERATION_LOCK_WAIT, ticket=self._ticket)
             request.wait_ms = math.ceil(max(wait, 0) * 1000)
             if token := (await self._caller.read(request, self._get_timeout())).token:
                 return int(token)
             if wait < _LONG_POLL_SECONDS:
-                refresh_time = read_clocks().boot
+                refresh_time = read_boot_time()
                 await self._restart_ttl(protocol.OPERATION_LOCK_REFRESH, ticket=self._ticket)
 
     async def _restart_ttl(self, operation: protocol.Operation, **fields: Any) -> Response:
@@ -124,7 +124,7 @@ class Acquisition:
             try:
                 return await self._caller.write(self._build_request(operation, **fields), self._get_timeout())
             except OutcomeUnknownError:
-                if self._deadline.get_remaining() == 0:
+                if get_remaining(self._start_time, self._timeout) == 0:
                     raise
 
     async def _renew_grant(self) -> tuple[Instant, Response]:
@@ -133,25 +133,25 @@ class Acquisition:
     async def _start_lease(self, send_time: Instant, grant: Response) -> Lease:
         """Returns a handle with at least half its TTL left."""
         request, caller, session = self._request, self._caller, self._session
-        while grant.ttl_ms and session is None and send_time.get_elapsed() > grant.ttl_ms / 1000 / 2:
-            try:
+        try:
+            while grant.ttl_ms and session is None and get_remaining(send_time, grant.ttl_ms / 1000 / 2) == 0:
                 send_time, grant = await self._renew_grant()
-            except NotAppliedError as error:
-                raise OutcomeUnknownError(f"the lease was granted, but its first renewal failed: {error}") from error
-        if grant.ttl_ms == 0:
-            ended = LeaseLostError(f"lease {decode_key(request.key)!r} has ended since an earlier attempt acquired it")
-            ended.current = decode_entry(decode_key(request.key), grant)
-            raise ended
+            if grant.ttl_ms == 0:
+                raise LeaseLostError("it has ended before the answer")
+            if session:
+                session.check_held()
+            if caller.engine.closed_error or request.cluster_id != caller.engine.router.cluster_id:
+                raise LeaseLostError("the client has left its cluster")
+        except Error as cause:
+            lost = LeaseLostError(f"lease {decode_key(request.key)!r} was granted, but is unusable: {cause}")
+            lost.current = decode_entry(decode_key(request.key), grant)
+            raise lost from cause
         if request.operation == protocol.OPERATION_LEASE_RENEW and grant.session_token != (
             session.token if session else 0
         ):
             raise InvalidError(
                 f"the lease has the session {decode_key(grant.session_key)!r}, expected {session and session.key!r}"
             )
-        if session:
-            session.check_held()
-        if caller.engine.closed_error or request.cluster_id != caller.engine.router.cluster_id:
-            raise OutcomeUnknownError("the lease was granted, but the client has left its cluster")
         lease = (Session if request.is_session or grant.is_session else Lease)(
             caller, request, grant, send_time, session
         )

@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
-from .._clock import read_clocks
+from .._clock import read_boot_time
 from .._native.engine import Engine
 from ..api import protocol_pb2 as protocol
 
@@ -24,19 +24,31 @@ class Handles:
         # Renewal times are rounded to a grid with this offset, so that the clients of a fleet are out of phase.
         self.phase = random.random()
         self._engine = engine
-        self._is_checking_clocks = False
+        # All handles with one time share a timer.
+        self._timers: dict[float, tuple[asyncio.TimerHandle, dict[Lease, None]]] = {}
+        self._suspend_check: asyncio.Task[None] | None = None
         engine.on_succession = self.end_all
 
     def add_lease(self, lease: "Lease") -> None:
         self.leases.setdefault(lease._key, {})[lease] = None
-        if not self._is_checking_clocks:
-            self._is_checking_clocks = True
-            self._engine.router.start_task(self._detect_suspends(read_clocks().boot - time.monotonic()))
+        if self._suspend_check is None or self._suspend_check.done():
+            self._suspend_check = self._engine.router.start_task(
+                self._detect_suspends(read_boot_time() - time.monotonic())
+            )
 
     def remove_lease(self, lease: "Lease") -> None:
+        self._stop_timer(lease)
         del self.leases[lease._key][lease]
         if not self.leases[lease._key]:
             del self.leases[lease._key]
+
+    def set_timer(self, lease: "Lease", boot_time: float) -> None:
+        """Advances lease at boot_time, instead of at its previous time."""
+        self._stop_timer(lease)
+        if boot_time not in self._timers:
+            timer = self._engine.loop.call_later(boot_time - read_boot_time(), self._run_timer, boot_time)
+            self._timers[boot_time] = timer, {}
+        self._timers[boot_time][1][lease], lease._timer_time = None, boot_time
 
     def list_leases(self, prefix: bytes = b"") -> list["Lease"]:
         return [lease for key, leases in self.leases.items() if key.startswith(prefix) for lease in leases]
@@ -66,12 +78,26 @@ class Handles:
                 self.end_token(record.key, record.token, f"the lease has ended at version {record.version}")
             self.observe_state(record.key, record.version, record.token)
 
+    def _stop_timer(self, lease: "Lease") -> None:
+        if shared := self._timers.get(lease._timer_time):
+            timer, leases = shared
+            leases.pop(lease, None)
+            if not leases:
+                timer.cancel()
+                del self._timers[lease._timer_time]
+
+    def _run_timer(self, boot_time: float) -> None:
+        for lease in self._timers.pop(boot_time)[1]:
+            lease._advance()
+
     async def _detect_suspends(self, clock_offset: float) -> None:
         """The event loop's timers stop during a suspend, so this sets them again afterwards."""
         while self.leases:
             await asyncio.sleep(_SUSPEND_CHECK_SECONDS)
-            if (offset := read_clocks().boot - time.monotonic()) > clock_offset + _SUSPEND_CHECK_SECONDS:
+            if (offset := read_boot_time() - time.monotonic()) > clock_offset + _SUSPEND_CHECK_SECONDS:
                 clock_offset = offset
+                timers, self._timers = self._timers, {}
+                for timer, _ in timers.values():
+                    timer.cancel()
                 for lease in self.list_leases():
                     lease._advance()
-        self._is_checking_clocks = False

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import random
@@ -9,9 +10,10 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Self
 
 from .._arguments import check_timeout
-from .._clock import Deadline, Instant, read_clocks
+from .._clock import Instant, get_remaining, read_boot_time, read_clocks
 from .._entry import decode_key, encode_key
-from .._errors import ClosedError, Error, InvalidError, LeaseLostError, NotFoundError
+from .._errors import Error, InvalidError, LeaseLostError
+from .._native.call import Call
 from ..api import protocol_pb2 as protocol
 from ..api.request_pb2 import Request, Response
 
@@ -27,6 +29,7 @@ _GRID_INTERVALS_PER_TTL = 16
 _VALID_FRACTION, _MARGIN_SECONDS = 0.99, 0.015
 # A time daemon can slow the timers' clock by a tenth, so a deadline's timer fires early and is set again.
 _DEADLINE_TIMER_FRACTION = 0.85
+_TIMER_TOLERANCE_SECONDS = 0.002
 _MAX_RETRY_DELAY_SECONDS = 0.5
 _MAX_HOLDER_BYTES = 1024
 
@@ -52,15 +55,16 @@ class Lease:
         self._caller = caller
         self._session = session
         self._attached: dict[Lease, None] = {}
-        self._deadline = Deadline(send_time, self.ttl * _VALID_FRACTION - _MARGIN_SECONDS)
+        self._send_time, self._validity = send_time, self.ttl * _VALID_FRACTION - _MARGIN_SECONDS
         # The first element ends the handle, and is None if the holder has ended it. A list needs no mutex.
         self._end_reasons: list[str | None] = []
         self._ended = asyncio.Event()
         self._loss_callbacks: list[Callable[[], object]] = []
-        self._timer: asyncio.TimerHandle | None = None
-        self._renewal: asyncio.Task[None] | None = None
+        # This and _renewal_time are on the clock that counts suspends. Handles sets it.
+        self._timer_time = math.inf
+        self._renewal: Call | None = None
         # The first renewal has a random time, so that leases that began together do not stay in phase.
-        self._renewal_time = self._round_time(send_time.boot + self.ttl / RENEWALS_PER_TTL * random.uniform(0.5, 1))
+        self._renewal_time = self._round_time(send_time[0] + self.ttl / RENEWALS_PER_TTL * random.uniform(0.5, 1))
         caller.handles.add_lease(self)
         if session:
             session._attached[self] = None
@@ -68,7 +72,7 @@ class Lease:
 
     def get_remaining(self) -> float:
         """Returns the seconds for which the holder may still rely on the lease, or 0 once the handle has ended."""
-        remaining = self._session.get_remaining() if self._session else self._deadline.get_remaining()
+        remaining = self._session.get_remaining() if self._session else get_remaining(self._send_time, self._validity)
         if not self._end_reasons:
             if reason := self._caller.engine.closed_error:
                 self._end_reasons.append(reason)
@@ -164,44 +168,45 @@ class Lease:
         self._caller.engine.unresolved.give_back(self._key, self._cluster_id, 0, self.token)
 
     def _round_time(self, boot_time: float) -> float:
-        interval = self.ttl / _GRID_INTERVALS_PER_TTL
-        return boot_time - (boot_time - self._caller.handles.phase * interval) % interval
+        interval, phase = self.ttl / _GRID_INTERVALS_PER_TTL, self._caller.handles.phase
+        return (math.floor(boot_time / interval - phase) + phase) * interval
 
     def _advance(self) -> None:
         """Ends the handle or starts its renewal if that is due, and sets the timer for the next of those."""
-        if self._timer:
-            self._timer.cancel()
-        remaining, engine = self.get_remaining(), self._caller.engine
+        remaining = self.get_remaining()
         if remaining == 0:
             self._end(None)
         elif self._session is None:
-            delay = math.inf if self._renewal else self._renewal_time - read_clocks().boot
-            if delay <= 0.001:
-                self._renewal, delay = engine.router.start_task(self._renew(remaining)), math.inf
-            self._timer = engine.loop.call_later(min(delay, remaining * _DEADLINE_TIMER_FRACTION), self._advance)
-
-    async def _renew(self, timeout: float) -> None:
-        send_time = read_clocks()
-        try:
-            self._extend(
-                send_time, await self._caller.write(self._build_request(protocol.OPERATION_LEASE_RENEW), timeout)
+            send_time = read_clocks()
+            now = send_time[0] + _TIMER_TOLERANCE_SECONDS
+            if self._renewal is None and now >= self._renewal_time:
+                self._renewal_time = self._round_time(now + self.ttl / RENEWALS_PER_TTL)
+                request = self._build_request(protocol.OPERATION_LEASE_RENEW)
+                self._renewal = self._caller.engine.start_renewal(request, remaining)
+                self._renewal.future.add_done_callback(functools.partial(self._handle_renewal, send_time))
+            check_time = send_time[0] + remaining * _DEADLINE_TIMER_FRACTION
+            self._caller.handles.set_timer(
+                self, self._renewal_time if now < self._renewal_time < check_time else check_time
             )
-            # The grid's last interval ends just before the renewal's start, which must not move it to an earlier one.
-            self._renewal_time = self._round_time(send_time.boot + self.ttl / RENEWALS_PER_TTL + 0.002)
-        except (NotFoundError, ClosedError) as error:
-            self._end(str(error))
-        except Error as error:
+
+    def _handle_renewal(self, send_time: Instant, future: asyncio.Future[Response]) -> None:
+        self._renewal = None
+        if error := future.exception():
             logger.debug("the renewal of lease %r failed: %s", self.key, error)
             delay = min(self.ttl / _GRID_INTERVALS_PER_TTL, _MAX_RETRY_DELAY_SECONDS)
-            self._renewal_time = read_clocks().boot + delay * random.uniform(0.5, 1)
-        self._renewal = None
-        self._advance()
+            self._renewal_time = read_boot_time() + delay * random.uniform(0.5, 1)
+        elif (response := future.result()).status == protocol.STATUS_OK:
+            self._extend(send_time, response)
+        elif response.status in (protocol.STATUS_LEASE_LOST, protocol.STATUS_NOT_FOUND):
+            self._end("it has expired or been revoked")
+        if self._timer_time != self._renewal_time:
+            self._advance()
 
     def _extend(self, send_time: Instant, renewal: Response) -> None:
         if renewal.ttl_ms == 0:
             self._end("the lease had ended when its renewal was answered")
-        elif self.is_held() and send_time > self._deadline.start:
-            self._deadline = Deadline(send_time, self._deadline.duration)
+        elif self.is_held() and send_time > self._send_time:
+            self._send_time = send_time
 
     def _end(self, reason: str | None) -> None:
         """Runs on the event loop. reason is None if the holder ends the handle, and counts only if it is the first."""
@@ -210,10 +215,8 @@ class Lease:
         self._end_reasons.append(reason)
         self._ended.set()
         self._caller.handles.remove_lease(self)
-        if self._timer:
-            self._timer.cancel()
-        if self._renewal and self._renewal is not asyncio.current_task():
-            self._renewal.cancel()
+        if self._renewal:
+            self._caller.engine.fail_call(self._renewal, LeaseLostError("the handle has ended"))
         if self._session:
             del self._session._attached[self]
         for lease in list(self._attached):

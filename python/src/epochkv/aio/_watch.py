@@ -89,9 +89,8 @@ class Stream(Generic[Item]):
 
     def _handle_task_end(self, task: asyncio.Task[None]) -> None:
         self._tasks.discard(task)
-        if task.cancelled():
-            self._filled.set()
-        elif error := task.exception():
+        cancellation = ClosedError(self._caller.engine.closed_error or "a task of the stream has been cancelled")
+        if error := cancellation if task.cancelled() else task.exception():
             self._error = self._error or error
             self._stop_tasks()
 

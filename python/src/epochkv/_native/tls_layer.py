@@ -1,0 +1,38 @@
+"""TLS in memory. That of asyncio keeps a buffer of 256 KiB for each connection."""
+
+import ssl
+
+from .._tls import check_server_role
+
+_MAX_RECORD_BYTES = 16 << 10
+
+
+class TLSLayer:
+    """The client's side of one connection. Its methods raise OSError."""
+
+    def __init__(self, context: ssl.SSLContext, host: str) -> None:
+        self.is_established = False
+        self._input, self._output = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._session = context.wrap_bio(self._input, self._output, server_hostname=host)
+
+    def decrypt(self, records: bytes) -> bytes:
+        """Advances the handshake, and returns the plaintext of the complete records."""
+        self._input.write(records)
+        chunks = []
+        try:
+            if not self.is_established:
+                self._session.do_handshake()
+                check_server_role(self._session.getpeercert() or {})
+                self.is_established = True
+            # An empty chunk is the node's close_notify, after which it closes the socket.
+            while self._input.pending and (chunk := self._session.read(_MAX_RECORD_BYTES)):
+                chunks.append(chunk)
+        except ssl.SSLWantReadError:
+            pass
+        return b"".join(chunks)
+
+    def encrypt(self, plaintext: bytes | bytearray) -> bytes:
+        """Returns the records of plaintext, behind those that TLS itself has to send."""
+        if plaintext:
+            self._session.write(plaintext)
+        return self._output.read()
