@@ -3,7 +3,6 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -51,7 +50,7 @@ type Node struct {
 	unversionedReply *wire.Envelope
 
 	isStopping       bool
-	stopDeadline     time.Duration
+	shutdown         shutdownState
 	housekeepingAt   time.Duration
 	skippedTickCount int
 
@@ -186,7 +185,7 @@ func (n *Node) Tick() {
 	n.router.releaseLookups(now)
 	n.router.expireSubscriptions(now)
 	n.sessions.tick(now)
-	if n.isStopping && n.isHandoverComplete(now) {
+	if n.isStopping && n.mayExit(now) {
 		n.stop(nil)
 	}
 }
@@ -264,27 +263,6 @@ func (n *Node) Flush() {
 		}
 	}
 	n.sendReport(now)
-}
-
-// Shutdown implements host.Process. The node exits once others own its partitions, or cannot take them.
-func (n *Node) Shutdown() {
-	if !n.isRegistered() {
-		n.stop(nil)
-	} else if !n.isStopping {
-		n.isStopping, n.stopDeadline = true, n.host.Now()+cmp.Or(n.config.HandoverTimeout, defaultHandoverTimeout)
-		n.requestReport()
-		n.partitions.beginHandover()
-	}
-}
-
-func (n *Node) isHandoverComplete(now time.Duration) bool {
-	if now >= n.stopDeadline {
-		return true
-	}
-	if !n.controller.hasSeenStopping && now-n.controller.heardAt < 2*reportInterval {
-		return false
-	}
-	return n.partitions.isHandoverComplete()
 }
 
 // Close frees the node's memory and files, after the host has made its last call and finished its disk jobs.
