@@ -45,6 +45,8 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Epoch changes on disks whose writes take seconds](slow-disks.md)
 - [One health view, and one choice of the owner](health-view.md)
 - [Zones: placement, repair and the return](zones.md)
+- [The return of a zone with much data](zone-return.md)
+- [Survivors that cannot bear their share](stragglers.md)
 - [Checks before an operator proceeds](safe-to-stop.md)
 - [A new controller group, and a registry that the nodes can rebuild](controller-recovery.md)
 - [Losing and rolling back the controller on real processes](controller-faults.md)

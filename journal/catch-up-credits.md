@@ -53,3 +53,5 @@ The owner still gives up on a learner with under a quarter of the rate. So a rep
 - **Scaling the stall timeout** to four times the disk's latency ([patch](catch-up-credits/scaled-stall-timeout.patch)) let 1 of 8 repairs end on a disk whose writes take 3 s, within two minutes.
   The others never caught up, or met longer writes. That one needed four epoch changes, each of which holds the partition's requests. The node thus has no timeout that is worth scaling:
   such a disk should be reported and replaced. `TestRepairEndsOnALearnerWhoseWritesTakeSeveralSeconds` stays an expected failure.
+
+[A zone's return on separate machines](zone-return.md) has since corrected the costs, the signal that halves the share, and the trigger of the write limit.

@@ -62,10 +62,11 @@ type controllerLink struct {
 	hasReportedStopping, hasSeenStopping bool
 
 	// isMapShared is set while the controller sends the node the changes of all partitions.
-	isMapShared bool
-	queries     queryLimiter
-	cpu         cpuUsage
-	drops       dropMonitor
+	isMapShared     bool
+	ownershipLimits *wire.OwnershipLimits
+	queries         queryLimiter
+	cpu             cpuUsage
+	drops           dropMonitor
 }
 
 func newControllerLink(addresses []string) controllerLink {
@@ -148,7 +149,7 @@ func (l *controllerLink) handleMapUpdate(update *wire.MapUpdate, now time.Durati
 		if l.isAwaitingAnswer && l.target == l.leader && now-l.awaitedSince < controllerTimeout {
 			l.leaderTimeoutCount, l.relayPeer, l.returnsToPeer = 0, "", false
 		}
-		l.isAwaitingAnswer = false
+		l.isAwaitingAnswer, l.ownershipLimits = false, update.OwnershipLimits.CloneVT()
 	}
 	l.heardAt, l.hasSeenStopping = now, l.hasReportedStopping
 	l.isMapShared = update.IsMapShared

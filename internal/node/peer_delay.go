@@ -109,14 +109,18 @@ func (m *delayMonitor) tick(peers []*peer, requestCount uint64, now time.Duratio
 	}
 	m.intervalEndsAt = now.Truncate(delayInterval) + delayInterval
 	excessDelays := make([]time.Duration, 0, len(peers))
+	reachableCount := 0
 	for _, p := range peers {
+		if p.isReachable {
+			reachableCount++
+		}
 		if m.baselines.observe(p, now); p.timer.longestRoundTrip > 0 {
 			excessDelays = append(excessDelays, p.timer.longestRoundTrip-m.baselines.get(p))
 		}
 	}
 	commonDelay, typicalDelay := m.localDelay, m.localDelay
 	// A single slow link is no delay of this node, even if the other peers are down.
-	if slices.Sort(excessDelays); 2*len(excessDelays) > len(peers) {
+	if slices.Sort(excessDelays); 2*len(excessDelays) > min(len(peers), max(reachableCount, 2)) {
 		commonDelay, typicalDelay = max(commonDelay, excessDelays[0]), max(typicalDelay, excessDelays[(len(excessDelays)-1)/2])
 	}
 	previous := m.getSustainedDelay()

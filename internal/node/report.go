@@ -64,7 +64,7 @@ func (n *Node) sendReport(now time.Duration) {
 	report.Links = n.peers.delays.listLinkReports(n.peers.detector.shared, l.drops.hasRecentDrops(n.config.CountDroppedDatagrams, now))
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
 	report.Authorities = n.mergeClusterKeys(nil)
-	report.ClusterKeys = n.config.ClusterKeys.Export(now)
+	report.ClusterKeys, report.OwnershipLimits = n.config.ClusterKeys.Export(now), l.ownershipLimits
 	n.addRegistry(report)
 	n.sendToController(&wire.Envelope{Report: report})
 }

@@ -216,9 +216,11 @@ type MapUpdate struct {
 	// requests_disk_probe makes the node append an empty record to its log, and report once that is durable.
 	RequestsDiskProbe bool `protobuf:"varint,13,opt,name=requests_disk_probe,json=requestsDiskProbe,proto3" json:"requests_disk_probe,omitempty"`
 	// cluster_keys comes in the answer to a report, from cluster version 4 on.
-	ClusterKeys   []*ClusterKey `protobuf:"bytes,130,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterKeys []*ClusterKey `protobuf:"bytes,130,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
+	// ownership_limits comes in the answer to a report, if the node has any.
+	OwnershipLimits *OwnershipLimits `protobuf:"bytes,14,opt,name=ownership_limits,json=ownershipLimits,proto3" json:"ownership_limits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MapUpdate) Reset() {
@@ -342,6 +344,76 @@ func (x *MapUpdate) GetClusterKeys() []*ClusterKey {
 	return nil
 }
 
+func (x *MapUpdate) GetOwnershipLimits() *OwnershipLimits {
+	if x != nil {
+		return x.OwnershipLimits
+	}
+	return nil
+}
+
+// OwnershipLimits is the leader's judgment of a node's speed. The node repeats it in its reports, for the next leader.
+type OwnershipLimits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// probation_ms is the remaining time for which the node counts as slow, and relapse_count doubles the next such time.
+	ProbationMs  uint64 `protobuf:"varint,1,opt,name=probation_ms,json=probationMs,proto3" json:"probation_ms,omitempty"`
+	RelapseCount uint32 `protobuf:"varint,2,opt,name=relapse_count,json=relapseCount,proto3" json:"relapse_count,omitempty"`
+	// max_owner_count is 0 unless the node has recently been saturated with more partitions.
+	MaxOwnerCount uint32 `protobuf:"varint,3,opt,name=max_owner_count,json=maxOwnerCount,proto3" json:"max_owner_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnershipLimits) Reset() {
+	*x = OwnershipLimits{}
+	mi := &file_internal_wire_map_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnershipLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnershipLimits) ProtoMessage() {}
+
+func (x *OwnershipLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_map_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnershipLimits.ProtoReflect.Descriptor instead.
+func (*OwnershipLimits) Descriptor() ([]byte, []int) {
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OwnershipLimits) GetProbationMs() uint64 {
+	if x != nil {
+		return x.ProbationMs
+	}
+	return 0
+}
+
+func (x *OwnershipLimits) GetRelapseCount() uint32 {
+	if x != nil {
+		return x.RelapseCount
+	}
+	return 0
+}
+
+func (x *OwnershipLimits) GetMaxOwnerCount() uint32 {
+	if x != nil {
+		return x.MaxOwnerCount
+	}
+	return 0
+}
+
 type NodeInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -369,7 +441,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_internal_wire_map_proto_msgTypes[4]
+	mi := &file_internal_wire_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +453,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[4]
+	mi := &file_internal_wire_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +466,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeInfo) GetNode() uint32 {
@@ -513,7 +585,7 @@ type PartitionInfo struct {
 
 func (x *PartitionInfo) Reset() {
 	*x = PartitionInfo{}
-	mi := &file_internal_wire_map_proto_msgTypes[5]
+	mi := &file_internal_wire_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +597,7 @@ func (x *PartitionInfo) String() string {
 func (*PartitionInfo) ProtoMessage() {}
 
 func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[5]
+	mi := &file_internal_wire_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +610,7 @@ func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionInfo.ProtoReflect.Descriptor instead.
 func (*PartitionInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionInfo) GetPartition() uint64 {
@@ -617,7 +689,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_internal_wire_map_proto_msgTypes[6]
+	mi := &file_internal_wire_map_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +701,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[6]
+	mi := &file_internal_wire_map_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +714,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Exclusion) GetMember() uint32 {
@@ -683,7 +755,7 @@ type EpochInfo struct {
 
 func (x *EpochInfo) Reset() {
 	*x = EpochInfo{}
-	mi := &file_internal_wire_map_proto_msgTypes[7]
+	mi := &file_internal_wire_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +767,7 @@ func (x *EpochInfo) String() string {
 func (*EpochInfo) ProtoMessage() {}
 
 func (x *EpochInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[7]
+	mi := &file_internal_wire_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +780,7 @@ func (x *EpochInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochInfo.ProtoReflect.Descriptor instead.
 func (*EpochInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EpochInfo) GetNumber() uint64 {
@@ -796,7 +868,7 @@ type EpochRecords struct {
 
 func (x *EpochRecords) Reset() {
 	*x = EpochRecords{}
-	mi := &file_internal_wire_map_proto_msgTypes[8]
+	mi := &file_internal_wire_map_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +880,7 @@ func (x *EpochRecords) String() string {
 func (*EpochRecords) ProtoMessage() {}
 
 func (x *EpochRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[8]
+	mi := &file_internal_wire_map_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +893,7 @@ func (x *EpochRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRecords.ProtoReflect.Descriptor instead.
 func (*EpochRecords) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EpochRecords) GetActive() *EpochInfo {
@@ -863,7 +935,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"partitions\x18\x01 \x03(\v2\x1b.epochkv.wire.PartitionInfoR\n" +
 	"partitions\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.epochkv.wire.NodeInfoR\x05nodes\x12*\n" +
-	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xdb\x04\n" +
+	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xa5\x05\n" +
 	"\tMapUpdate\x12#\n" +
 	"\rfrom_revision\x18\x01 \x01(\x04R\ffromRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -880,7 +952,12 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	" \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12\x1c\n" +
 	"\trecipient\x18\v \x01(\rR\trecipient\x12.\n" +
 	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbe\x12<\n" +
-	"\fcluster_keys\x18\x82\x01 \x03(\v2\x18.epochkv.wire.ClusterKeyR\vclusterKeysJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xc8\x01J\x04\b\f\x10\r\"\x9a\x03\n" +
+	"\fcluster_keys\x18\x82\x01 \x03(\v2\x18.epochkv.wire.ClusterKeyR\vclusterKeys\x12H\n" +
+	"\x10ownership_limits\x18\x0e \x01(\v2\x1d.epochkv.wire.OwnershipLimitsR\x0fownershipLimitsJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xc8\x01J\x04\b\f\x10\r\"\x81\x01\n" +
+	"\x0fOwnershipLimits\x12!\n" +
+	"\fprobation_ms\x18\x01 \x01(\x04R\vprobationMs\x12#\n" +
+	"\rrelapse_count\x18\x02 \x01(\rR\frelapseCount\x12&\n" +
+	"\x0fmax_owner_count\x18\x03 \x01(\rR\rmaxOwnerCount\"\x9a\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -945,37 +1022,39 @@ func file_internal_wire_map_proto_rawDescGZIP() []byte {
 	return file_internal_wire_map_proto_rawDescData
 }
 
-var file_internal_wire_map_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_map_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_map_proto_goTypes = []any{
-	(*RouteQuery)(nil),     // 0: epochkv.wire.RouteQuery
-	(*PeerRouteQuery)(nil), // 1: epochkv.wire.PeerRouteQuery
-	(*PeerRoute)(nil),      // 2: epochkv.wire.PeerRoute
-	(*MapUpdate)(nil),      // 3: epochkv.wire.MapUpdate
-	(*NodeInfo)(nil),       // 4: epochkv.wire.NodeInfo
-	(*PartitionInfo)(nil),  // 5: epochkv.wire.PartitionInfo
-	(*Exclusion)(nil),      // 6: epochkv.wire.Exclusion
-	(*EpochInfo)(nil),      // 7: epochkv.wire.EpochInfo
-	(*EpochRecords)(nil),   // 8: epochkv.wire.EpochRecords
-	(*RestoreState)(nil),   // 9: epochkv.wire.RestoreState
-	(*ClusterKey)(nil),     // 10: epochkv.wire.ClusterKey
+	(*RouteQuery)(nil),      // 0: epochkv.wire.RouteQuery
+	(*PeerRouteQuery)(nil),  // 1: epochkv.wire.PeerRouteQuery
+	(*PeerRoute)(nil),       // 2: epochkv.wire.PeerRoute
+	(*MapUpdate)(nil),       // 3: epochkv.wire.MapUpdate
+	(*OwnershipLimits)(nil), // 4: epochkv.wire.OwnershipLimits
+	(*NodeInfo)(nil),        // 5: epochkv.wire.NodeInfo
+	(*PartitionInfo)(nil),   // 6: epochkv.wire.PartitionInfo
+	(*Exclusion)(nil),       // 7: epochkv.wire.Exclusion
+	(*EpochInfo)(nil),       // 8: epochkv.wire.EpochInfo
+	(*EpochRecords)(nil),    // 9: epochkv.wire.EpochRecords
+	(*RestoreState)(nil),    // 10: epochkv.wire.RestoreState
+	(*ClusterKey)(nil),      // 11: epochkv.wire.ClusterKey
 }
 var file_internal_wire_map_proto_depIdxs = []int32{
-	5,  // 0: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
-	4,  // 1: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
-	5,  // 2: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
-	4,  // 3: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
-	9,  // 4: epochkv.wire.MapUpdate.restore:type_name -> epochkv.wire.RestoreState
-	10, // 5: epochkv.wire.MapUpdate.cluster_keys:type_name -> epochkv.wire.ClusterKey
-	7,  // 6: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
-	7,  // 7: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
-	6,  // 8: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
-	7,  // 9: epochkv.wire.EpochRecords.active:type_name -> epochkv.wire.EpochInfo
-	7,  // 10: epochkv.wire.EpochRecords.pending:type_name -> epochkv.wire.EpochInfo
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 0: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
+	5,  // 1: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
+	6,  // 2: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
+	5,  // 3: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
+	10, // 4: epochkv.wire.MapUpdate.restore:type_name -> epochkv.wire.RestoreState
+	11, // 5: epochkv.wire.MapUpdate.cluster_keys:type_name -> epochkv.wire.ClusterKey
+	4,  // 6: epochkv.wire.MapUpdate.ownership_limits:type_name -> epochkv.wire.OwnershipLimits
+	8,  // 7: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
+	8,  // 8: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
+	7,  // 9: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
+	8,  // 10: epochkv.wire.EpochRecords.active:type_name -> epochkv.wire.EpochInfo
+	8,  // 11: epochkv.wire.EpochRecords.pending:type_name -> epochkv.wire.EpochInfo
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_map_proto_init() }
@@ -991,7 +1070,7 @@ func file_internal_wire_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_map_proto_rawDesc), len(file_internal_wire_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

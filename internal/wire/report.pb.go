@@ -140,8 +140,10 @@ type Report struct {
 	CpuPermille *uint32 `protobuf:"varint,183,opt,name=cpu_permille,json=cpuPermille,proto3,oneof" json:"cpu_permille,omitempty"`
 	// write_latency_ms is the duration of the log's last write, or the age of the running write if that is longer.
 	WriteLatencyMs uint32 `protobuf:"varint,184,opt,name=write_latency_ms,json=writeLatencyMs,proto3" json:"write_latency_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// ownership_limits is that of the last answer to a report.
+	OwnershipLimits *OwnershipLimits `protobuf:"bytes,185,opt,name=ownership_limits,json=ownershipLimits,proto3" json:"ownership_limits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -389,6 +391,13 @@ func (x *Report) GetWriteLatencyMs() uint32 {
 		return x.WriteLatencyMs
 	}
 	return 0
+}
+
+func (x *Report) GetOwnershipLimits() *OwnershipLimits {
+	if x != nil {
+		return x.OwnershipLimits
+	}
+	return nil
 }
 
 // QuotaReport holds a node's quotas, where 0 stands for none, and what counts toward them.
@@ -877,8 +886,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xfa\n" +
-	"\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xc5\v\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -916,7 +924,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x05links\x18\xb5\x01 \x03(\v2\x18.epochkv.wire.LinkReportR\x05links\x122\n" +
 	"\x06quotas\x18\xb6\x01 \x01(\v2\x19.epochkv.wire.QuotaReportR\x06quotas\x12'\n" +
 	"\fcpu_permille\x18\xb7\x01 \x01(\rH\x02R\vcpuPermille\x88\x01\x01\x12)\n" +
-	"\x10write_latency_ms\x18\xb8\x01 \x01(\rR\x0ewriteLatencyMsB\x12\n" +
+	"\x10write_latency_ms\x18\xb8\x01 \x01(\rR\x0ewriteLatencyMs\x12I\n" +
+	"\x10ownership_limits\x18\xb9\x01 \x01(\v2\x1d.epochkv.wire.OwnershipLimitsR\x0fownershipLimitsB\x12\n" +
 	"\x10_probed_revisionB\x0f\n" +
 	"\r_wall_time_usB\x0f\n" +
 	"\r_cpu_permilleJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xb4\x01J\x04\b\x12\x10\x13\"\xa3\x01\n" +
@@ -998,19 +1007,20 @@ func file_internal_wire_report_proto_rawDescGZIP() []byte {
 var file_internal_wire_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_report_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_report_proto_goTypes = []any{
-	(OwnerPhase)(0),        // 0: epochkv.wire.OwnerPhase
-	(*Report)(nil),         // 1: epochkv.wire.Report
-	(*QuotaReport)(nil),    // 2: epochkv.wire.QuotaReport
-	(*LinkReport)(nil),     // 3: epochkv.wire.LinkReport
-	(*Responsiveness)(nil), // 4: epochkv.wire.Responsiveness
-	(*CopyReport)(nil),     // 5: epochkv.wire.CopyReport
-	(*RestoreState)(nil),   // 6: epochkv.wire.RestoreState
-	(*StoredRegistry)(nil), // 7: epochkv.wire.StoredRegistry
-	(*Register)(nil),       // 8: epochkv.wire.Register
-	(*Departure)(nil),      // 9: epochkv.wire.Departure
-	(*ClusterKey)(nil),     // 10: epochkv.wire.ClusterKey
-	(*Position)(nil),       // 11: epochkv.wire.Position
-	(*EpochRecords)(nil),   // 12: epochkv.wire.EpochRecords
+	(OwnerPhase)(0),         // 0: epochkv.wire.OwnerPhase
+	(*Report)(nil),          // 1: epochkv.wire.Report
+	(*QuotaReport)(nil),     // 2: epochkv.wire.QuotaReport
+	(*LinkReport)(nil),      // 3: epochkv.wire.LinkReport
+	(*Responsiveness)(nil),  // 4: epochkv.wire.Responsiveness
+	(*CopyReport)(nil),      // 5: epochkv.wire.CopyReport
+	(*RestoreState)(nil),    // 6: epochkv.wire.RestoreState
+	(*StoredRegistry)(nil),  // 7: epochkv.wire.StoredRegistry
+	(*Register)(nil),        // 8: epochkv.wire.Register
+	(*Departure)(nil),       // 9: epochkv.wire.Departure
+	(*ClusterKey)(nil),      // 10: epochkv.wire.ClusterKey
+	(*OwnershipLimits)(nil), // 11: epochkv.wire.OwnershipLimits
+	(*Position)(nil),        // 12: epochkv.wire.Position
+	(*EpochRecords)(nil),    // 13: epochkv.wire.EpochRecords
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
 	5,  // 0: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
@@ -1022,14 +1032,15 @@ var file_internal_wire_report_proto_depIdxs = []int32{
 	10, // 6: epochkv.wire.Report.cluster_keys:type_name -> epochkv.wire.ClusterKey
 	3,  // 7: epochkv.wire.Report.links:type_name -> epochkv.wire.LinkReport
 	2,  // 8: epochkv.wire.Report.quotas:type_name -> epochkv.wire.QuotaReport
-	11, // 9: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
-	0,  // 10: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
-	12, // 11: epochkv.wire.CopyReport.records:type_name -> epochkv.wire.EpochRecords
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 9: epochkv.wire.Report.ownership_limits:type_name -> epochkv.wire.OwnershipLimits
+	12, // 10: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
+	0,  // 11: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
+	13, // 12: epochkv.wire.CopyReport.records:type_name -> epochkv.wire.EpochRecords
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }

@@ -95,7 +95,7 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 		l.publisher.addRemovedNodes(update)
 	}
 	update.RequestsDiskProbe = l.ToIndex(report.GetProbedRevision()) < min(l.admin.probeIndex, l.GetIndex())
-	update.ClusterKeys = l.exchangeClusterKeys(report)
+	update.ClusterKeys, update.OwnershipLimits = l.exchangeClusterKeys(report), l.health.DescribeOwnershipLimits(n)
 	l.publisher.sendUpdate(n, update)
 }
 

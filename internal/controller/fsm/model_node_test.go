@@ -26,6 +26,8 @@ const (
 
 // modelNode imitates a storage node toward the controller. It reads and writes its peers' copies directly.
 type modelNode struct {
+	ownershipLimits *wire.OwnershipLimits
+
 	// authorities are those that the node trusts.
 	authorities [][]byte
 
@@ -170,6 +172,9 @@ func (n *modelNode) receive(envelope *wire.Envelope) {
 func (n *modelNode) applyUpdate(update *wire.MapUpdate) {
 	if update.Revision < n.incarnation {
 		return
+	}
+	if !update.IsQueryReply && !update.IsUnsolicited {
+		n.ownershipLimits = update.OwnershipLimits
 	}
 	if !update.IsQueryReply && update.FromRevision <= n.knownRevision {
 		n.knownRevision = max(n.knownRevision, update.Revision)
@@ -342,6 +347,7 @@ func (n *modelNode) buildReport() *wire.Report {
 		Node:       n.id, Incarnation: n.incarnation, KnownRevision: n.knownRevision, IsDiskStalled: n.isStalled, IsStopping: n.isStopping,
 	}
 	report.Authorities, report.WriteLatencyMs = n.authorities, uint32(n.cluster.writeLatency.Milliseconds())
+	report.OwnershipLimits = n.ownershipLimits
 	if n.memoryQuotaBytes != 0 {
 		report.Quotas = &wire.QuotaReport{MemoryBytes: n.memoryQuotaBytes}
 	}

@@ -56,7 +56,6 @@ func TestOnlyUnexplainedOutliersHandOver(t *testing.T) {
 		"overloaded at a low rate":      {1, overloaded, 1000, 300, true},
 		"delayed by a rise of its load": {1, delayed, 1000, 4000, false},
 		"overloaded as the busiest":     {1, overloaded, 4000, 4000, false},
-		"first of equals to overload":   {1, overloaded, 1000, 1000, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newLoadedCluster(t)

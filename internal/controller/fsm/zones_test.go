@@ -128,7 +128,8 @@ func TestBadLinksChangeNoOwnerIfLoadExplainsThemOrAllHaveThem(t *testing.T) {
 		"an overloaded zone": func(c *modelCluster) {
 			c.degradeLinks(c.listZone("z1"), c.nodes, lossyLink)
 			for _, n := range c.listZone("z1") {
-				n.setSpeed(overloaded, 1000)
+				// With a lasting delay, it would hand over a share of its partitions as a straggler.
+				n.setSpeed(&wire.Responsiveness{PeakDelayUs: 110_000, IsOverloaded: true}, 1000)
 			}
 		},
 		"a zone whose load has risen": func(c *modelCluster) {

@@ -41,6 +41,7 @@ type View struct {
 type Node struct {
 	contact
 	Slowness
+	ownerLimit
 	loadHistory
 	// blame runs while bad links point to the node or its zone.
 	blame policy.Stopwatch
@@ -133,6 +134,9 @@ func (h *View) StoreReport(n *state.Node, report *wire.Report) {
 		h.GetHealth(n).awaitedRevision, h.GetHealth(n).awaitedAt = h.Revision, now
 	}
 	h.GetHealth(n).isLagging = now-max(h.GetHealth(n).awaitedAt, h.ListeningSince) > h.policy.SilenceTimeout
+	if h.GetReport(n) == nil {
+		h.adoptOwnershipLimits(n, report.OwnershipLimits)
+	}
 	elapsed := now - h.GetHealth(n).HeardAt
 	h.GetHealth(n).report, h.GetHealth(n).HeardAt, h.GetHealth(n).hasLinkFailed = report, now, false
 	if h.GetHealth(n).Copies == nil {

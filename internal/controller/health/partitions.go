@@ -75,20 +75,18 @@ func (h *View) FindServingReport(p *state.Partition) *wire.CopyReport {
 	return report
 }
 
-// GetQuorumWriteLatency returns the longest write latency of the owner of epoch and of the fastest replica that can acknowledge.
-func (h *View) GetQuorumWriteLatency(epoch *wire.EpochInfo) time.Duration {
-	owner := h.GetNode(epoch.Owner)
-	var replicaLatencies []uint32
+// GetQuorumLatency returns the time that a write takes on the owner of epoch, or on its fastest replica if that is longer.
+func (h *View) GetQuorumLatency(epoch *wire.EpochInfo) time.Duration {
+	getLatency := func(n *state.Node) time.Duration {
+		return time.Duration(h.GetReport(n).GetWriteLatencyMs())*time.Millisecond + h.GetSustainedDelay(n)
+	}
+	owner, replicaLatency := h.GetNode(epoch.Owner), time.Duration(-1)
 	for _, id := range epoch.Members {
-		if member := h.GetNode(id); member != owner && !h.IsCut(owner, member) {
-			replicaLatencies = append(replicaLatencies, h.GetReport(member).GetWriteLatencyMs())
+		if member := h.GetNode(id); member != owner && !h.IsCut(owner, member) && (replicaLatency < 0 || getLatency(member) < replicaLatency) {
+			replicaLatency = getLatency(member)
 		}
 	}
-	latencyMs := h.GetReport(owner).GetWriteLatencyMs()
-	if len(replicaLatencies) > 0 {
-		latencyMs = max(latencyMs, slices.Min(replicaLatencies))
-	}
-	return time.Duration(latencyMs) * time.Millisecond
+	return max(getLatency(owner), replicaLatency)
 }
 
 // GetHighestPromise returns the highest epoch that a participant of p has promised.

@@ -20,8 +20,8 @@ const (
 	probationFactor = 6
 	// relapseMemory is the time after a probation within which another detection doubles the next one.
 	relapseMemory = time.Hour
-	// MaxRampStepCount is the number of doublings after which a returning node may own any number of partitions.
-	MaxRampStepCount = 16
+	// maxRampStepCount is the number of doublings after which a returning node may own any number of partitions.
+	maxRampStepCount = 16
 )
 
 // Slowness is the leader's judgment of a node's speed. It outlasts a restart of the node, as most causes do.
@@ -112,6 +112,30 @@ func (h *View) isFasterThan(n *state.Node, delay time.Duration) bool {
 	measured := h.GetReport(n).GetResponsiveness()
 	return measured != nil && h.HasRecentReport(n) && !h.GetHealth(n).IsSlow && !measured.IsOverloaded &&
 		time.Duration(measured.PeakDelayUs)*time.Microsecond < delay
+}
+
+// HasRoomBeside reports whether n has spare CPU time, and far less delay than the saturated node other.
+// A slow node can have that too.
+func (h *View) HasRoomBeside(n, other *state.Node) bool {
+	measured := h.GetReport(n).GetResponsiveness()
+	return measured != nil && h.HasRecentReport(n) && !measured.IsOverloaded && !h.IsDelayed(n) &&
+		time.Duration(measured.PeakDelayUs)*time.Microsecond < h.GetSustainedDelay(other)/slowDelayRatio
+}
+
+// IsStraggler reports whether n has been saturated for seconds, while most other nodes have room.
+// Unless includesBusy is set, it must not have far more load than those.
+func (h *View) IsStraggler(n *state.Node, includesBusy bool) bool {
+	if !h.HasRecentReport(n) || !h.IsSaturated(n) || !h.IsDelayed(n) {
+		return false
+	}
+	roomyCount, totalRate := 0, 0.0
+	for _, other := range h.Nodes {
+		if h.HasRoomBeside(other, n) {
+			roomyCount, totalRate = roomyCount+1, totalRate+h.getRequestRate(other)
+		}
+	}
+	return 2*roomyCount > state.CountFunc(h.Nodes, h.HasRecentReport) &&
+		(includesBusy || h.getRequestRate(n) <= unprovenLoadRatio*totalRate/float64(roomyCount))
 }
 
 // isOutlier reports whether two thirds of the nodes lack the delay of n, and its load does not explain that.

@@ -13,8 +13,6 @@ const (
 	// recentWindowDivisor and handoverRateDivisor divide Policy.LoadWindow and Policy.BusyRequestRate for handovers.
 	recentWindowDivisor = 3
 	handoverRateDivisor = 50
-	// saturatedDelayFactor is the multiple of Policy.SlowNodeDelay from which a delay counts like an overload.
-	saturatedDelayFactor = 4
 )
 
 // nodeLoad is the leader's record of the requests that a node serves.
@@ -70,8 +68,7 @@ func (r *round) markBusyNodes() {
 			continue
 		}
 		totalLoad, heardCount = totalLoad+r.GetPlanning(n).reportedLoad, heardCount+1
-		if r.health.GetReport(n).GetResponsiveness().GetIsOverloaded() ||
-			r.health.GetSustainedDelay(n) >= saturatedDelayFactor*r.policy.SlowNodeDelay {
+		if r.health.IsSaturated(n) {
 			saturatedCount++
 		}
 	}

@@ -57,12 +57,15 @@ func (r *reconciler) reconcileOwner(p *state.Partition, report *wire.CopyReport)
 
 // describeSituation leaves CanReplace and CanSucceed to chooseSuccessor, because they take longer and seldom matter.
 func (r *reconciler) describeSituation(p *state.Partition) *situation {
-	s := &r.situation
+	s, shedSuccessor := &r.situation, r.getShedSuccessor(p)
 	for index, id := range ToPlacementMembers(p.Info.Active.Owner, p.Info.Active.Members) {
 		n := r.GetNode(uint32(id))
 		s.nodes[index], s.Members[index] = n, ownership.Member{
 			IsStalled: r.health.IsStalled(n), IsStopping: r.health.GetReport(n).GetIsStopping(),
-			IsSlow: r.health.GetHealth(n).IsSlow, IsDraining: n.IsDraining,
+			IsSlow: r.health.GetHealth(n).IsSlow || index > 0 && r.isFull(n), IsDraining: n.IsDraining,
+		}
+		if shedSuccessor != nil {
+			s.Members[index].IsSlow = n != shedSuccessor
 		}
 	}
 	for index := range s.Links {

@@ -22,6 +22,7 @@ type Planner struct {
 	Proposer   *Proposer
 	Restorer   *RestoreDriver
 	balancer   *balancer
+	shedder    *shedder
 	reconciler *reconciler
 }
 
@@ -42,6 +43,7 @@ func New(view *health.View, clock state.Clock, policy *policy.Policy, logger *sl
 	l.balancer = &balancer{
 		planning: shared, models: l.Models, proposer: l.Proposer, plannedAt: now, nextPlanningAt: now, joinedAt: now,
 	}
+	l.shedder = &shedder{planning: shared, queue: l.Queue}
 	l.reconciler = &reconciler{
 		planning: shared, successors: l.Successors, queue: l.Queue, proposer: l.Proposer, balancer: l.balancer,
 	}
@@ -56,6 +58,7 @@ func New(view *health.View, clock state.Clock, policy *policy.Policy, logger *sl
 func (l *Planner) Decide() {
 	l.balancer.placeFirstTime()
 	l.Restorer.advanceLeaseDelay()
+	l.shedder.relieveStragglersIfDue()
 	l.Queue.drainDirty(l.reconciler.reconcilePartition)
 	l.balancer.runRoundIfDue()
 	l.Models.model = nil

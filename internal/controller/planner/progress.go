@@ -43,6 +43,8 @@ type NodePlanning struct {
 	hasFailed bool
 	failedAt  time.Duration
 	flapCount int
+	// shedAt is the time at which it last had to hand over a share of its partitions.
+	shedAt time.Duration
 	// avoidedUntil ends the time after a failed transfer in which the node is given no copy.
 	avoidedUntil time.Duration
 }
@@ -69,6 +71,7 @@ type PartitionProgress struct {
 
 	attempts
 	hashComparisons
+	shedding shedding
 	// epochProgress follows the owner of the latest epoch, and planProgress the owner's work on the plan.
 	epochProgress, planProgress progress
 

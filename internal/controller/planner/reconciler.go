@@ -88,7 +88,7 @@ func (r *reconciler) reconcileTarget(p *state.Partition) {
 	timeout, mayBeSlow := r.policy.ChangeTimeout, fault == "" && report != nil &&
 		r.successors.canActivate(p, r.GetNode(target.Owner), target)
 	if mayBeSlow {
-		timeout = min(timeout<<min(r.GetProgress(p).timeoutCount, maxTimeoutDoublings)+writesPerStep*r.health.GetQuorumWriteLatency(target),
+		timeout = min(timeout<<min(r.GetProgress(p).timeoutCount, maxTimeoutDoublings)+writesPerStep*r.health.GetQuorumLatency(target),
 			timeout<<maxTimeoutDoublings)
 	}
 	if fault == "" || r.GetProgress(p).attemptCount >= MaxImmediateAttempts {

@@ -39,7 +39,7 @@ var (
 	permanentZoneLoss = peakScenario{zoneCount - 1, runPermanentZoneLoss, fsm.Policy{RepairDelay: 8 * time.Second}}
 	slowZone          = peakScenario{zoneCount - 1, runSlowZone, fsm.Policy{BalanceDelay: 2 * time.Second}}
 	lossyZone         = peakScenario{survivingZoneCount: zoneCount - 1, run: runLossyZone}
-	inboundLossyZone  = peakScenario{survivingZoneCount: zoneCount - 1, run: runInboundLossyZone}
+	inboundLossyZone  = peakScenario{zoneCount - 1, runInboundLossyZone, fsm.Policy{BalanceDelay: 2 * time.Second}}
 	cutZone           = peakScenario{survivingZoneCount: zoneCount - 1, run: runZoneCut}
 	pausedZone        = peakScenario{survivingZoneCount: zoneCount - 1, run: runZonePause}
 	zoneRestart       = peakScenario{survivingZoneCount: zoneCount - 1, run: runZoneRestart}
