@@ -68,3 +68,18 @@ func TestLeaseSurvivesIfTheSourceOfItsRoutesFailsWithTheOwner(t *testing.T) {
 	h.Advance(ttl)
 	expectError(t, holder.lease.Err(), nil)
 }
+
+func TestRequestIsLostSoonAfterALongRequestDelay(t *testing.T) {
+	const requestDelay = 5 * time.Second
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	dueAt, owner := h.Time, h.core.pool.GetPeer("a")
+	for _, test := range []struct {
+		age    time.Duration
+		isLost bool
+	}{{requestDelay + time.Second, false}, {requestDelay + 2*time.Second, true}} {
+		h.Advance(dueAt + test.age - h.Time)
+		h.answerPing("a", &api.Response{RequestDelayMs: uint32(requestDelay.Milliseconds())})
+		expectEqual(t, fmt.Sprint("lost after ", test.age), owner.IsLost(dueAt), test.isLost)
+	}
+}

@@ -175,6 +175,8 @@ func TestMaxQueueDelayEndsARejectedWriteAsNotApplied(t *testing.T) {
 func TestOverloadByRenewalsLosesNoLease(t *testing.T) {
 	h := newOverloadHarness(t)
 	h.offer(6000, 3*overloadTTL)
+	// A third of them can end only when the next one replaces them.
+	expectAtMost(t, "longest renewal in the overload", h.renewals.longestWait, overloadTTL/renewalsPerTTL+100*time.Millisecond)
 	h.expectIdle()
 	expectAtMost(t, "capacity not used by renewals", 60_000-h.renewals.successCount, 0)
 	expectEqual(t, "any retry", slices.ContainsFunc(h.Sent, func(sent attempt) bool { return sent.IsRetry }), false)

@@ -2,10 +2,11 @@ package node
 
 import "github.com/epochkv/epochkv/api"
 
-// mustYieldQueues reports whether the partition can answer nothing, while others may need the queues that all share.
-// It then takes no request. A redirect also makes the client look for a later owner.
+// mustYieldQueues reports whether the partition can answer nothing, while others may need the queues or the clients'
+// windows that all share. It then takes no request. A redirect also makes the client look for a later owner.
 func (o *ownerState) mustYieldQueues() bool {
-	return o.partition.shard.admission.IsCrowded() && !o.partition.copy.HasQuorum()
+	s := o.partition.shard
+	return (s.admission.IsCrowded() || s.node.ledger.IsOverloaded()) && !o.partition.copy.HasQuorum()
 }
 
 // redirectUnlogged answers the waiting requests that have changed neither the log nor a watch.

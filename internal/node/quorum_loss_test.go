@@ -80,3 +80,18 @@ func (c *cluster) requireNoExpiryOnFullDisks(replicas []*machine) {
 		c.t.Errorf("the owner's log ends at %d, expected %d: it has appended an expiry in an outage", actual, expected)
 	}
 }
+
+// A request that waits for a quorum keeps a credit of its client's window, which calls for other partitions need.
+func TestOverloadedNodeHoldsNoReadForAPartitionWithoutAQuorum(t *testing.T) {
+	for _, queueDelay := range []time.Duration{0, time.Second} {
+		c := newCluster(t)
+		owner := c.machines[0]
+		c.settle(c.machines[:1], 4*settleDuration)
+		owner.process.ObserveQueueDelay(queueDelay)
+		read := c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte("x")}, "get")
+		c.settle(c.machines[:1], settleDuration/2)
+		if isRedirected := read.response.GetStatus() == api.Status_STATUS_REDIRECT; isRedirected != (queueDelay > 0) {
+			t.Errorf("with a queue delay of %v, the read got {%v}", queueDelay, read.response)
+		}
+	}
+}

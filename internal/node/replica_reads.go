@@ -62,7 +62,7 @@ func (p *partition) queueReplicaRead(source replyAddress, request *api.Request) 
 	q := p.replicaReads
 	ticket, reason := s.admission.Admit(source, request, &admission.Partition{Budget: &q.budget, PendingCount: q.reads.Len()})
 	if reason != admission.ReasonNone {
-		s.sendRejection(source, request, reason)
+		s.sendRejection(source, request, reason, 0)
 		return
 	}
 	s.counters.countRequest(request.Operation)

@@ -170,7 +170,7 @@ func (s *shard) serveRequest(source replyAddress, request *api.Request) bool {
 	if reason == admission.ReasonNone {
 		p.serving.evaluate(source, ticket, request)
 	} else {
-		s.sendRejection(source, request, reason)
+		s.sendRejection(source, request, reason, p.serving.budget.GetRenewalPause())
 	}
 	isSampled := s.traffic.CountRequest()
 	if isSampled {
@@ -186,12 +186,15 @@ func (p *partition) canServe(request *api.Request) bool {
 	return p.serving.epoch == ids.Epoch(request.Epoch) && !p.serving.mustYieldQueues()
 }
 
-func (s *shard) sendRejection(source replyAddress, request *api.Request, reason admission.Reason) {
+func (s *shard) sendRejection(source replyAddress, request *api.Request, reason admission.Reason, renewalPause time.Duration) {
 	s.response = api.Response{
 		CallId: request.CallId, Status: api.Status_STATUS_OVERLOADED,
 		Message: reason.GetMessage(),
 	}
 	s.addCredits(source, request, &s.response)
+	if request.IsRenewal() {
+		s.response.RetryAfterMs = uint32(renewalPause.Milliseconds())
+	}
 	s.responder.sendResponse(source, &s.response)
 }
 

@@ -55,7 +55,9 @@ type Entry struct {
 	hasCredit     bool
 	// rank orders the held calls of a class, lowest first. It is 0 until the call is first held.
 	rank time.Duration
-	item scheduler.Item[*Entry]
+	// item is in queue while the call is held.
+	item  scheduler.Item[*Entry]
+	queue *scheduler.Heap[*Entry]
 }
 
 // Begin follows the start of call, whose state is e. With isExempt, it is never held.
@@ -206,8 +208,13 @@ type node struct {
 	windows [api.RequestClassCount]window
 	pause   pause
 	held    [api.RequestClassCount]scheduler.Heap[*Entry]
+	// late holds the calls whose answers would come after their deadlines, in case their window ends. The newest is first.
+	late scheduler.Heap[*Entry]
 	// prefersNewReads is set from the first read that is moved to the background, until calls have no window.
 	prefersNewReads bool
+	// The queue of classCall has not been empty since firstHeldAt, and has last grown at lastHeldAt.
+	// firstStartedAt is the earliest start of its calls since then.
+	firstHeldAt, lastHeldAt, firstStartedAt time.Duration
 	// heldRenewals has the oldest held renewal of each lease.
 	heldRenewals map[leaseID]*Entry
 	// congestedTarget is the node to which the calls for this owner go, if that connection is congested, and otherwise nil.

@@ -9,6 +9,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/failure"
 	"github.com/epochkv/epochkv/internal/clientcore/pool"
+	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
 )
 
 // staleAge is the age from which a held read or renewal can yield to newer ones. See journal/scheduler.md.
@@ -43,8 +44,13 @@ func (c *Control) Hold(call *Entry, owner *pool.Peer, now time.Duration) (isHeld
 	if call.request.IsRenewal() {
 		replaced = p.addRenewal(call)
 	}
-	call.item.Value = call
-	p.held[call.class].Set(&call.item, call.rank)
+	if call.class == classCall {
+		if p.lastHeldAt = now; len(p.held[classCall]) == 0 {
+			p.firstHeldAt, p.firstStartedAt = now, call.startedAt
+		}
+		p.firstStartedAt = min(p.firstStartedAt, call.startedAt)
+	}
+	call.joinQueue(&p.held[call.class], call.rank)
 	call.call.Wait(errOverloaded)
 	c.scheduleRelease(p, now)
 	if replaced != nil {
@@ -84,12 +90,18 @@ func (p *node) addRenewal(call *Entry) (replaced *Entry) {
 	return replaced
 }
 
+func (e *Entry) joinQueue(queue *scheduler.Heap[*Entry], rank time.Duration) {
+	e.LeaveQueue()
+	e.item.Value, e.queue = e, queue
+	queue.Set(&e.item, rank)
+}
+
 // LeaveQueue removes the call from the queue in which Hold has put it, if there is one.
 func (e *Entry) LeaveQueue() {
 	if !e.item.IsSet() {
 		return
 	}
-	e.owner.held[e.class].Remove(&e.item)
+	e.queue.Remove(&e.item)
 	if e.request.IsRenewal() && e.owner.heldRenewals[e.getLeaseID()] == e {
 		delete(e.owner.heldRenewals, e.getLeaseID())
 	}
@@ -100,7 +112,7 @@ func (p *node) hasRoom(class api.RequestClass, now time.Duration) bool {
 }
 
 func (p *node) hasHeldCalls() bool {
-	return len(p.held[classRenewal])+len(p.held[classCall])+len(p.held[classBackground]) > 0
+	return len(p.held[classRenewal])+len(p.held[classCall])+len(p.held[classBackground])+len(p.late) > 0
 }
 
 // scheduleRelease sets the timer for the waits that no response ends.
@@ -131,21 +143,39 @@ func (c *Control) releaseHeldCalls(p *node) {
 				break
 			}
 			if class != classRenewal && w.size != 0 && call.isTooLate(w.latency, now) {
-				call.LeaveQueue() // It waits for its deadline unsent.
+				call.joinQueue(&p.late, -call.call.GetDeadline())
 				continue
 			}
-			call.isAdmitted = true
-			call.call.Dispatch()
+			call.admit()
 		}
+	}
+	for len(p.late) > 0 {
+		call := p.late[0].Item.Value
+		if w := &p.windows[call.class]; w.size != 0 || !p.hasRoom(call.class, now) || call.isTooLate(w.latency, now) {
+			break
+		}
+		call.admit()
 	}
 	c.scheduleRelease(p, now)
 }
 
+func (e *Entry) admit() {
+	e.isAdmitted = true
+	e.call.Dispatch()
+}
+
 // isStale keeps the reads in order until one has been held for a third of its time. A batch or a fixed number of callers
-// rarely waits that long, whereas a load above the capacity soon does.
+// rarely waits that long. While further calls arrive, and over a third of them get their turn, it takes three quarters:
+// newer calls would displace older ones that the owner could have served too.
 func (p *node) isStale(read *Entry, now time.Duration) bool {
-	age := now - read.startedAt
-	return age >= staleAge && (p.prefersNewReads || 2*age >= read.call.GetDeadline()-now)
+	age, timeout := now-read.startedAt, read.call.GetDeadline()-read.startedAt
+	if age < staleAge || p.prefersNewReads {
+		return age >= staleAge
+	}
+	if isAdvancing := 3*(read.startedAt-p.firstStartedAt) > now-p.firstHeldAt-staleAge; isAdvancing && now-p.lastHeldAt < staleAge {
+		return age >= timeout/4*3
+	}
+	return age >= timeout/3
 }
 
 // isTooLate reports whether the held call is in the second half of its time, and an answer would not come in the rest.
@@ -156,9 +186,8 @@ func (e *Entry) isTooLate(latency, now time.Duration) bool {
 // moveToBackground lets newer calls pass a read, here and at the owner. They are then prompt as soon as an overload
 // ends, while its backlog takes the time that is left.
 func (p *node) moveToBackground(call *Entry) {
-	call.LeaveQueue()
 	call.class, p.prefersNewReads = classBackground, true
-	p.held[classBackground].Set(&call.item, call.rank)
+	call.joinQueue(&p.held[classBackground], call.rank)
 	if w := &p.windows[classBackground]; w.size == 0 && w.inFlightCount == 0 {
 		w.size = p.windows[classCall].size // The owner has not sent this class's window yet.
 	}

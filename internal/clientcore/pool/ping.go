@@ -20,6 +20,8 @@ const (
 	busyPingInterval = 2 * time.Second
 	// renewalDeferralDivisor leaves a renewal most of its time for a failover, whatever delay a node has reported.
 	renewalDeferralDivisor = 3
+	// maxDelayMargin bounds the margin on a request delay, so that a lost renewal can pass a long queue a second time.
+	maxDelayMargin = 2 * time.Second
 	// maxPendingPingCount bounds the unanswered pings that are remembered.
 	maxPendingPingCount = 8
 )
@@ -143,5 +145,5 @@ func (p *Peer) GetRequestDelay() time.Duration { return p.requestDelay }
 
 // IsLost reports whether a ping shows that the node no longer has the request whose response was due at dueAt.
 func (p *Peer) IsLost(dueAt time.Duration) bool {
-	return p.answeredPingAt-dueAt >= max(MinOverdueDelay, 2*p.requestDelay)
+	return p.answeredPingAt-dueAt >= max(MinOverdueDelay, p.requestDelay+min(p.requestDelay, maxDelayMargin))
 }

@@ -18,7 +18,7 @@ const (
 	collapseDelay = 3 * targetDelay
 	// A window below batchWindow makes requests dearer, because fewer share a packet. It takes a delay of maxBatchDelay.
 	batchWindow   = 4
-	maxBatchDelay = 2 * time.Second
+	maxBatchDelay = time.Second
 	// maxWindowFactor bounds the ratio of a response's window to that of its class.
 	maxWindowFactor = 16
 	// idleTimeout is the time without a request that ends all windows.

@@ -3,14 +3,16 @@ package admission
 import (
 	"math"
 	"time"
+
+	"github.com/epochkv/epochkv/api"
 )
 
 const (
 	// maxCommitDelay is the wait for a commit beyond which a partition takes fewer writes.
 	maxCommitDelay = 200 * time.Millisecond
 	// maxRenewalCommitDelay replaces it for the renewals of a connection with under lightConnectionBytes in flight.
-	// Their rate does not fall with rejections, which only add requests.
-	maxRenewalCommitDelay = 2 * time.Second
+	// Rejections would only add packets, until the next renewals of the same leases arrive.
+	maxRenewalCommitDelay = api.DefaultTTL / 4
 	lightConnectionBytes  = 16 << 10
 	minWindowBytes        = 64 << 10
 	maxWindowBytes        = math.MaxInt32
@@ -52,6 +54,15 @@ func (w *WriteBudget) admitWrite(ticket Ticket, byteCount int, isRenewal, isDefe
 	return ticket, ReasonNone
 }
 
+// GetRenewalPause returns the time before which a rejected renewal should not be repeated. It is 0 unless those of light
+// connections are rejected too, whose retries would multiply the node's packets.
+func (w *WriteBudget) GetRenewalPause() time.Duration {
+	if w.delay < maxRenewalCommitDelay {
+		return 0
+	}
+	return maxRenewalCommitDelay / 2
+}
+
 // adjust shrinks the window by a quarter while delay exceeds maxCommitDelay, and otherwise grows it by an eighth.
 func (w *WriteBudget) adjust(now, delay time.Duration, uncommittedBytes int) {
 	w.delay, w.adjustedAt = delay, now
@@ -84,7 +95,7 @@ func (w *WriteBudget) Advance(now, oldestQueuedAt time.Duration, replication Rep
 	w.throttle.advance(replication.GetWriteLimit())
 	if !replication.HasQuorum() {
 		// Fewer writes would not shorten the wait.
-		w.limitBytes, w.adjustedAt = 0, now
+		w.limitBytes, w.delay, w.adjustedAt = 0, 0, now
 		return
 	}
 	w.adjust(now, now-max(oldestQueuedAt, w.resumedAt), replication.GetUncommittedBytes())

@@ -60,3 +60,18 @@ func TestFollowersOfAStaleReadAddNoCall(t *testing.T) {
 	}
 	h.expectIdle()
 }
+
+func TestCallThatWouldBeLateIsSentOnceTheOverloadEnds(t *testing.T) {
+	h := newOverloadHarness(t)
+	h.ListWindows = func() []uint32 { return []uint32{0, 1, 1} }
+	h.serveAfter(roundTrip, &api.Response{Window: 1})
+	expectError(t, h.do(newGet("k")).Err, nil)
+	h.serveAfter(900*time.Millisecond, &api.Response{Window: 1})
+	h.startRead()
+	late := h.start(newPut("late"), 1500*time.Millisecond)
+	h.Advance(time.Second)
+	expectEqual(t, "PUT count", len(h.GetSent(api.Operation_OPERATION_PUT)), 0)
+	h.serveAfter(roundTrip, &api.Response{})
+	h.startRead()
+	expectError(t, h.wait(late).Err, nil)
+}
