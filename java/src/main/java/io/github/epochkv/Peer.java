@@ -53,17 +53,17 @@ final class Peer {
     /** Returns the link for the next attempt of call. If none is usable, it starts to open one, and returns null. */
     Link selectLink(Call call) {
         if (!tickets.isValid() || !datagrams.canCarry(call.request) || !call.request.isWrite && hasLargeResponses()) {
-            openConnection(false);
+            openConnection(0);
             return findUsableConnection();
         }
         tickets.renewIfDue(this);
         if (!datagrams.isUsable()) {
             long fallbackDelay = Math.min(Math.max((call.deadline - call.startedAt) / 3, MIN_FALLBACK_DELAY), MAX_FALLBACK_DELAY);
-            open(loop.now - call.startedAt > fallbackDelay);
+            open(call.startedAt, fallbackDelay);
             return findUsableConnection();
         }
         if (datagrams.attemptCount >= DATAGRAM_LOAD || connection.attemptCount >= CONNECTION_LOAD) {
-            openConnection(false);
+            openConnection(0);
             return connection.isUsable() || datagrams.attemptCount >= MAX_DATAGRAM_LOAD ? findUsableConnection() : datagrams;
         }
         return datagrams;
@@ -81,15 +81,15 @@ final class Peer {
         return connection.isClosed() && datagrams.isClosed();
     }
 
-    /** Starts to open a link for small requests. With hasWaited, UDP has been tried for long enough to suspect that it is blocked. */
-    void open(boolean hasWaited) {
+    /** Starts to open a link for small requests. UDP may be blocked once they have waited for fallbackDelay since startTime. */
+    void open(long startTime, long fallbackDelay) {
         if (tickets.isValid() && (!connection.isUsable() || loop.now - failedJoinAt > REJOIN_INTERVAL)) {
             datagrams.open();
         }
         if (!tickets.prefersDatagrams() || loop.now - datagrams.refusedAt < REFUSAL_MEMORY) {
-            openConnection(false);
-        } else if (hasWaited && connection.canOpen() && tickets.admitFallback()) {
-            openConnection(true);
+            openConnection(0);
+        } else if (loop.now - startTime > fallbackDelay && connection.canOpen() && tickets.admitFallback()) {
+            openConnection(fallbackDelay / 4);
         }
     }
 
@@ -112,7 +112,7 @@ final class Peer {
     /** Follows a response that was too large for packets. */
     void recordLargeResponse() {
         datagrams.largeResponseAt = loop.now;
-        openConnection(false);
+        openConnection(0);
     }
 
     void recordRecovery(Link link) {
@@ -144,9 +144,11 @@ final class Peer {
         return loop.now - datagrams.largeResponseAt < LARGE_RESPONSE_MEMORY;
     }
 
-    private void openConnection(boolean isCausedBySilence) {
+    /** handshakeDelay is 0 unless silence over UDP is the cause. */
+    private void openConnection(long handshakeDelay) {
         if (connection.canOpen()) {
-            isFallback = isCausedBySilence;
+            isFallback = handshakeDelay != 0;
+            connection.handshakeDelay = handshakeDelay;
             connection.open();
         }
     }

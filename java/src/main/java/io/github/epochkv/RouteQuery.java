@@ -11,6 +11,7 @@ final class RouteQuery {
     private static final long MIN_RETRY_DELAY = 20 * Clock.MILLISECOND;
     private static final long MAX_RETRY_DELAY = 250 * Clock.MILLISECOND;
     private static final long DIAL_INTERVAL = 250 * Clock.MILLISECOND;
+    private static final long FALLBACK_DELAY = 4 * Clock.SECOND;
     private static final long AVOIDANCE_DURATION = 2 * Clock.SECOND;
     private static final int MAX_REJECTION_COUNT = 3;
     private static final int SUITABLE_RANK = 4;
@@ -105,7 +106,7 @@ final class RouteQuery {
         pool.retainPeers(candidates);
         Comparator<Peer> order = Comparator.comparingLong(peer -> peer.lastError == null ? 0 : peer.failedAt);
         candidates.stream().filter(Peer::canOpen).min(order).ifPresent(peer -> {
-            peer.open(peer.lastError != null);
+            peer.open(peer.lastError == null ? loop.now : peer.failingSince, FALLBACK_DELAY);
             dialed = peer;
             dialedAt = loop.now;
         });

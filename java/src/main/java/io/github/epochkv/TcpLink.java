@@ -9,6 +9,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 
 /** A connection to a node. A worker resolves the address, connects and makes the TLS handshake, and the event loop does the rest. */
@@ -21,6 +22,9 @@ final class TcpLink extends Link {
     private static final int INPUT_BYTES = 64 << 10;
     private static final int OUTPUT_BYTES = 4 << 10;
     private static final int CONGESTION_BYTES = 512 << 10;
+
+    /** The next dial waits this long between connecting and its handshake, so that a packet can still make it needless. */
+    long handshakeDelay;
 
     private final EventLoop.Timer greetingTimer = loop.createTimer(this::checkGreeting);
     private final EventLoop.Batch flush = loop.createBatch(this::writeOutput);
@@ -59,7 +63,8 @@ final class TcpLink extends Link {
         try {
             SocketChannel dialed = SocketChannel.open();
             socket = dialed;
-            EventLoop.WORKERS.execute(() -> dial(dialed));
+            long delay = handshakeDelay;
+            EventLoop.WORKERS.execute(() -> dial(dialed, delay));
         } catch (IOException e) {
             failWith(e);
         }
@@ -82,12 +87,13 @@ final class TcpLink extends Link {
         output = null;
     }
 
-    private void dial(SocketChannel dialed) {
+    private void dial(SocketChannel dialed, long delay) {
         Runnable next;
         try {
             InetSocketAddress target = resolveAddress();
             dialed.setOption(StandardSocketOptions.TCP_NODELAY, true).socket().connect(target, CONNECT_TIMEOUT_MILLIS);
             isConnected = true;
+            TimeUnit.NANOSECONDS.sleep(delay);
             if (pool.credentials == null) {
                 next = () -> sendHello(null, null);
             } else {
@@ -96,7 +102,7 @@ final class TcpLink extends Link {
                 pool.credentials.verifyServer(chain);
                 next = () -> sendHello(stream, chain);
             }
-        } catch (IOException | CertificateException | IllegalArgumentException e) {
+        } catch (IOException | CertificateException | IllegalArgumentException | InterruptedException e) {
             next = () -> failWith(e);
         }
         Runnable step = next;
