@@ -131,6 +131,9 @@ final class Engine implements Pool.Listener {
             return;
         }
         endAttempt(call, response.status == Status.IN_DOUBT || response.needsConnection);
+        if (call.request.waitMillis == 0) {
+            link.recordLatency(loop.now - call.dueAt);
+        }
         Throttle throttle = call.route.getOwner().throttle;
         if (response.status.isOutcome()) {
             throttle.recordResponse(call, response);

@@ -19,6 +19,8 @@ abstract class Link {
     private static final long PING_TIMEOUT = 50 * Clock.MILLISECOND;
     private static final long MIN_PING_INTERVAL = 100 * Clock.MILLISECOND;
     private static final long MAX_PING_INTERVAL = 500 * Clock.MILLISECOND;
+    private static final long MAX_ROUND_TRIP = 500 * Clock.MILLISECOND;
+    private static final long REQUEST_DELAY_LIFETIME = 3 * Clock.SECOND;
     private static final long REPLACEMENT_DELAY = 7 * Clock.SECOND;
     private static final long MIN_REDIAL_DELAY = 20 * Clock.MILLISECOND;
     private static final long MAX_REDIAL_DELAY = Clock.SECOND;
@@ -116,7 +118,13 @@ abstract class Link {
     }
 
     final void recordRoundTrip(long sample) {
-        roundTrip = roundTrip == 0 ? sample : (3 * roundTrip + sample) / 4;
+        roundTrip = Math.min(roundTrip == 0 ? sample : (3 * roundTrip + sample) / 4, MAX_ROUND_TRIP);
+    }
+
+    /** Takes the latency of a call. Only overdue calls cause pings, so estimates from a bad time would otherwise delay every failover. */
+    final void recordLatency(long latency) {
+        roundTrip = Math.min(roundTrip, latency + 1);
+        requestDelay = loop.now - confirmedAt > REQUEST_DELAY_LIFETIME ? Math.min(requestDelay, latency) : requestDelay;
     }
 
     /** Follows the arrival of any bytes from the node. */

@@ -48,6 +48,19 @@ class TransportTest extends ClusterTestBase {
     }
 
     @Test
+    void promptAnswersShortenTheTimeoutAfterAnOverload() throws Exception {
+        try (Client limited = cluster.createBuilder().tcpOnly().build()) {
+            writeToAllPartitions(limited);
+            Link link = limited.engine.pool.endpoints.get(0).connection;
+            CompletableFuture.runAsync(() -> {
+                link.requestDelay = 100 * Clock.SECOND;
+                link.recordRoundTrip(100 * Clock.SECOND);
+            }, limited.engine.loop::execute).join();
+            waitUntil(() -> writeToAllPartitions(limited) && callOnLoop(limited, link::getTimeout) < Clock.SECOND);
+        }
+    }
+
+    @Test
     void tcpOnlyOpensNoSession() {
         try (Client limited = cluster.createBuilder().tcpOnly().build()) {
             writeToAllPartitions(limited);
