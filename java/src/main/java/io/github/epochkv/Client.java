@@ -163,7 +163,7 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * Finds out what became of a write of this client that has failed with {@link ErrorCode#UNKNOWN}. The future has the version
+     * Finds out what became of a write that has failed with {@link ErrorCode#UNKNOWN}. The future has the version
      * that was written, or fails with the write's own error, with {@code NEVER_APPLIED}, or with {@code UNKNOWN} again.
      *
      * @throws IllegalArgumentException if {@code unknown} has another code, or is that of an acquisition, which leaves nothing to resolve
@@ -176,14 +176,14 @@ public final class Client implements AutoCloseable {
         engine.loop.execute(() -> {
             EventLoop.Timer timer = engine.loop.createTimer(() -> promise.fail(unknown));
             timer.set(computeDeadline());
-            unknown.resolution.thenAccept(call -> {
+            unknown.resolution.thenAcceptAsync(call -> {
                 timer.set(Clock.NEVER);
                 if (call.error == null) {
                     promise.succeed(call.response.entry.version);
                 } else {
                     promise.fail(call.hasOutcome() ? call.error : unknown);
                 }
-            });
+            }, engine.loop::execute);
         });
         return promise;
     }

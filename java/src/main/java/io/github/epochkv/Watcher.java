@@ -45,21 +45,27 @@ public final class Watcher implements AutoCloseable {
      * @throws IllegalStateException if the previous future has not completed
      */
     public CompletableFuture<List<Event>> next() {
+        Promise<List<Event>> promise = new Promise<>(engine);
+        List<PartitionReader.Source> delivered;
         synchronized (reader) {
             if (pending != null && !pending.isDone()) {
                 throw new IllegalStateException("the future of the previous call of next has not completed");
             }
-            for (PartitionReader.Source source : listDeliveredSources()) {
+            delivered = listDeliveredSources();
+            for (PartitionReader.Source source : delivered) {
                 source.version = source.page.commitVersion;
                 source.page = null;
                 readySources.remove(source);
-                engine.loop.execute(() -> pollPartition(source));
             }
             offeredSources = List.of();
-            pending = new Promise<>(engine);
-            engine.loop.execute(this::offerEvents);
-            return pending;
+            pending = promise;
         }
+        // After the client's end this thread runs other watchers' tasks too, so it must not hold the monitor.
+        engine.loop.execute(() -> {
+            delivered.forEach(this::pollPartition);
+            offerEvents();
+        });
+        return promise;
     }
 
     /**

@@ -31,7 +31,10 @@ class KeyOperationsTest extends ClusterTestBase {
                 String owner = cluster.findOwnerAddress(key);
                 Cluster.waitUntil(() -> reader.get(key + "/absent").join().isEmpty()
                         && Cluster.callOnLoop(reader, () -> reader.engine.pool.getPeer(owner).datagrams.isUsable()));
+                TcpLink connection = Cluster.callOnLoop(reader, () -> reader.engine.pool.getPeer(owner).connection);
+                reader.engine.loop.execute(connection::close);
                 assertArrayEquals(value, reader.get(key).join().orElseThrow().getValue(), byteCount + " bytes");
+                assertEquals(byteCount > 16 << 10, Cluster.callOnLoop(reader, connection::isUsable), byteCount + " bytes");
             }
             Transaction.Result result = client.commit(new Transaction().put(key + "/other", "x").get(key)).join();
             assertArrayEquals(value, result.entries().get(1).getValue());

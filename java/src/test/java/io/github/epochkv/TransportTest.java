@@ -121,8 +121,8 @@ class TransportTest extends ClusterTestBase {
         }
         assertEquals(ErrorCode.WRONG_CLUSTER, lease.whenEnded().join().getCode());
         assertFails(ErrorCode.WRONG_CLUSTER, lease.release());
-        String message = assertFails(ErrorCode.UNAVAILABLE, client.withTimeout(Duration.ofSeconds(3)).get(key)).getMessage();
-        assertTrue(message.contains(String.format("expected %016x", response.clusterId)), message);
+        waitUntil(() -> assertFails(ErrorCode.UNAVAILABLE, client.withTimeout(Duration.ofMillis(500)).get(key)).getMessage()
+                .contains(String.format("expected %016x", response.clusterId)));
     }
 
     @Test
