@@ -11,6 +11,7 @@ final class Promise<T> extends CompletableFuture<T> {
     /** Aborts the operation. Only the event loop uses it. */
     Consumer<EpochKvException> abortHandler = cause -> { };
     private final Engine engine;
+    private volatile boolean isAborted;
 
     Promise(Engine engine) {
         this.engine = engine;
@@ -29,8 +30,11 @@ final class Promise<T> extends CompletableFuture<T> {
         });
     }
 
+    /** The failure that an abort causes must not overtake the program's own completion. */
     void fail(EpochKvException error) {
-        engine.completions.add(() -> super.completeExceptionally(error));
+        if (!isAborted) {
+            engine.completions.add(() -> super.completeExceptionally(error));
+        }
     }
 
     @Override
@@ -53,6 +57,7 @@ final class Promise<T> extends CompletableFuture<T> {
 
     private void abortOperation() {
         if (!isDone()) {
+            isAborted = true;
             engine.loop.execute(() -> abortHandler.accept(new EpochKvException(ErrorCode.UNAVAILABLE, "the caller has cancelled it")));
         }
     }
