@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/fanout"
 	"github.com/epochkv/epochkv/internal/ids"
 )
 
@@ -127,5 +129,32 @@ func TestBackupFailsIfARestoreHasBegun(t *testing.T) {
 	}}
 	if _, err := Create(t.Context(), source, path); !errors.Is(err, errIncompleteSource) {
 		t.Errorf("Create with a late marker: error %v, expected %v", err, errIncompleteSource)
+	}
+}
+
+func TestSnapshotHasTheValuesThatWereReplacedAheadOfItsReader(t *testing.T) {
+	const keyCount = 12 // The owner writes the replaced records to its disk from 2 MiB on.
+	source := epochkvtest.StartWithOptions(t, epochkvtest.Options{PartitionCount: 1}).Client
+	putValues := func(value []byte) {
+		for index := range keyCount {
+			execute(t, source, client.OpPut(fmt.Sprint(index), value))
+		}
+	}
+	oldValue := bytes.Repeat([]byte("o"), api.MaxValueBytes)
+	putValues(oldValue)
+	overwrite := sync.OnceFunc(func() { putValues([]byte("new")) })
+	var image *partitionImage
+	_, err := fanout.VisitPartitions(t.Context(), source, 1, func(send fanout.Sender) (err error) {
+		image, err = readSnapshot(func(request *api.Request) (*api.Response, error) {
+			defer overwrite()
+			return send(request)
+		})
+		return err
+	})
+	check(t, err)
+	for index := range keyCount {
+		if value := image.records[fmt.Sprint(index)].GetValue(); !bytes.Equal(value, oldValue) {
+			t.Errorf("key %d has %d bytes, expected its old value", index, len(value))
+		}
 	}
 }

@@ -25,7 +25,8 @@ const (
 	exportRecordBytes  = 128
 	maxExportPageBytes = 1 << 20
 	// minSpilledBytes is the size of the replaced records from which they go to the file.
-	minSpilledBytes = 2 * maxExportPageBytes
+	minSpilledBytes   = 2 * maxExportPageBytes
+	maxChunksPerWrite = 8
 )
 
 // snapshotExport is one reader's snapshot. It belongs to its partition's shard.
@@ -45,6 +46,8 @@ type snapshotExport struct {
 	spilledCount         int
 	loaded               []byte
 	isWriting, isReading bool
+	// hasLastChunk is set once the cursor has returned all records, and their hash was right.
+	hasLastChunk bool
 }
 
 func (x *snapshotExport) getToken(pageNumber int) []byte {
@@ -65,8 +68,7 @@ func (o *ownerState) answerExport(request *api.Request, response *api.Response) 
 	x.deadline = o.partition.shard.host.Now() + exportTimeout
 	response.Version, response.CommitVersion = uint64(x.version), uint64(o.partition.store.CommitVersion())
 	response.Records = kv.DecodeUserRecords(x.page)
-	// A corrupt cursor has stopped the node, and its snapshot must not seem complete.
-	if response.HasMore = !x.cursor.IsClosed() || x.spilledCount > 0 || x.cursor.Err() != nil; response.HasMore {
+	if response.HasMore = !x.hasLastChunk || x.spilledCount > 0; response.HasMore {
 		response.NextStartAfter = x.getToken(x.pageNumber)
 	} else {
 		x.close()
@@ -112,8 +114,8 @@ func (x *snapshotExport) advancePage(limit uint32) {
 
 func (x *snapshotExport) readCursor(maxBytes int) []byte {
 	p := x.owner.partition
-	chunk, _ := x.cursor.Next(nil, maxBytes, p.clock.read(p.shard.host.Now()))
-	p.checkCursor(p.shard.environment, x.cursor)
+	chunk, isLast := x.cursor.Next(nil, maxBytes, p.clock.read(p.shard.host.Now()))
+	x.hasLastChunk = p.checkCursor(p.shard.environment, x.cursor) && isLast
 	return chunk
 }
 
@@ -127,7 +129,7 @@ func (x *snapshotExport) submitJobs() {
 	}
 	if !x.isWriting && x.hasDiskSpace && x.cursor.GetSavedBytes() >= minSpilledBytes {
 		var chunks [][]byte
-		for len(chunks) < 8 && x.cursor.GetSavedBytes() >= minSpilledBytes {
+		for len(chunks) < maxChunksPerWrite && x.cursor.GetSavedBytes() >= minSpilledBytes {
 			chunks = append(chunks, x.readCursor(maxExportPageBytes))
 		}
 		x.isWriting, x.spilledCount = true, x.spilledCount+len(chunks)
