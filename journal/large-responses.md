@@ -24,7 +24,7 @@ With that alone, `TestBatchesOfLargeValuesBeginNoEpoch` passed 6 of 6 runs, but 
 | Further step | Passed |
 |---|---|
 | Reject a call at its headers if there is no room. A client sends thousands of headers first, and each counts 6 KiB. This had been [tried alone](bugs/large-reads-close-their-connection.md), in vain. | 26 of 28 |
-| Count a written frame as progress. A trace showed 35 MiB of responses closed as stalled after 2.2 s: gRPC interleaves them, so none had ended. | Not yet counted |
+| Count a written frame as progress. A trace showed 35 MiB of responses closed as stalled after 2.2 s: gRPC interleaves them, so none had ended. | 30 of 30 |
 
 ## Limits
 
