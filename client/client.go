@@ -53,7 +53,7 @@ type Config struct {
 	// an overloaded node. Renewals and releases are exempt. With 0, operations wait until their deadlines.
 	MaxQueueDelay time.Duration
 	// SingleConnection keeps one connection, to one of Endpoints, whose node forwards every request to its owner.
-	// It saves connections, and works where only Endpoints is reachable. It is off by default because each request
+	// It sends nothing over UDP, saves connections, and works where only Endpoints is reachable. It is off by default because each request
 	// then takes a second round trip and CPU time on a second node. See journal/client-retries.md.
 	SingleConnection bool
 	// FailFast returns ErrUnavailable at once if no endpoint accepts the first connection. It suits short-lived
@@ -64,7 +64,7 @@ type Config struct {
 	// each such write then stores an idempotency key, and can starve on a contended key. See journal/write-order-audit.md.
 	OrdersWrites bool
 	// TCPOnly keeps all requests off UDP and uses no ticket, at the cost of a connection and a TLS handshake with each
-	// owner. A network that blocks UDP does not need it. SingleConnection implies it.
+	// owner. A network that blocks UDP does not need it.
 	TCPOnly bool
 	// SourceIP, if valid, is the local address of the Client's sockets. A Client takes one UDP port, of which Linux has
 	// 28,000 for each address.
@@ -108,7 +108,7 @@ func New(config Config) (*Client, error) {
 	own := &identity{}
 	dialer := transport.Dialer{
 		TLS: own.observeHandshakes(config.TLS), UserTimeout: dialTimeout, ConnectTimeout: connectTimeout,
-		Resumption: &transport.Resumption{}, SourceIP: config.SourceIP, WantsTicket: !config.TCPOnly && !config.SingleConnection && datagram.IsSupported,
+		Resumption: &transport.Resumption{}, SourceIP: config.SourceIP, WantsTicket: !config.TCPOnly,
 		Rotation: &transport.Rotation{}, ConnectLocally: config.ConnectLocally,
 	}
 	c := &Client{
@@ -128,6 +128,7 @@ func New(config Config) (*Client, error) {
 		maxPending:     cmp.Or(config.MaxPendingRequests, DefaultMaxPendingRequests),
 	}
 	c.getWriteInterval = config.GetWriteInterval
+	c.paths.AvoidsPackets = config.SingleConnection || !datagram.IsSupported
 	return c, nil
 }
 

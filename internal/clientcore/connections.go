@@ -7,7 +7,7 @@ import (
 )
 
 // HandleDialProgress reports that the host at address has accepted the TCP connection, whose handshake goes on.
-func (c *Core) HandleDialProgress(address string) { c.pool.HandleDialProgress(address) }
+func (c *Core) HandleDialProgress(address string) { c.router.HandleDialProgress(address) }
 
 // HandleGreeting receives the identity of the server at address, before the connection's first response.
 func (c *Core) HandleGreeting(address string, greeting *api.Greeting) {

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -34,4 +35,29 @@ func TestSingleConnectionStaysWithTheFirstEndpointThatReturns(t *testing.T) {
 	expectAtMost(t, "connection count after the first answer", len(h.Links), 1)
 	expectAtMost(t, "wait", h.measureWait(read), latency)
 	expectAtMost(t, "count of later dials", h.dialCount, 0)
+}
+
+func TestFirstAcceptedDialOfASingleConnectionEndsTheOthers(t *testing.T) {
+	for _, isEndpointAccepted := range []bool{true, false} {
+		endpoints := listRackedEndpoints()[:6]
+		h := newSingleConnectionHost(t, endpoints...)
+		for _, address := range endpoints {
+			h.Silent[address] = true
+		}
+		endpoint := h.getFirstEndpoint()
+		h.Disconnect(endpoint)
+		h.core.HandleLinkFailure(endpoint, true, errors.New("connection reset"))
+		h.start(newGet("k"), 0)
+		h.Advance(2 * time.Second)
+		expectEqual(t, "count of pending dials", len(h.Links), 2)
+		for address := range h.Links {
+			if (address == endpoint) == isEndpointAccepted {
+				h.core.HandleDialProgress(address)
+			}
+		}
+		h.dialCount = 0
+		h.Advance(time.Second)
+		expectEqual(t, "count of connections and pending dials in a slow handshake", len(h.Links), 1)
+		expectEqual(t, "count of later dials", h.dialCount, 0)
+	}
 }

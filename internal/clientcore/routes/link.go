@@ -48,7 +48,24 @@ func (r *Router) AcceptResponse(address string, response *api.Response, route *R
 func (r *Router) HandleGreeting(address string, greeting *api.Greeting) {
 	if sender := r.pool.FindPeer(address); sender != nil {
 		sender.Greeting = greeting
-		r.pool.HandleDialProgress(address)
+		r.HandleDialProgress(address)
+	}
+}
+
+// HandleDialProgress reports that the host at address has accepted the connection. As in RFC 8305, that ends the other
+// dials of a client with one connection: when a network returns, each would cost a handshake.
+func (r *Router) HandleDialProgress(address string) {
+	accepted := r.pool.FindPeer(address)
+	if accepted == nil || !accepted.IsDialing() {
+		return
+	}
+	if r.pool.HandleDialProgress(address); !r.isSingleConnection || r.table == nil {
+		return
+	}
+	if !r.endpoint.HasLink() || r.endpoint.IsDialing() {
+		r.replaceEndpoint(accepted)
+	} else if accepted == r.endpoint {
+		r.endSearch()
 	}
 }
 

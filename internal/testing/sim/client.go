@@ -69,8 +69,9 @@ func (s *simulation) addClientWith(endpoints []string, forwardsAll bool) *client
 		Endpoints: endpoints, SingleConnection: forwardsAll, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 		OnStart: c.handleStart, OnResult: c.handleResult,
 	})
-	if s.clientsUseDatagrams && !forwardsAll {
+	if s.clientsUseDatagrams {
 		c.paths, c.dialer = newClientPaths(c), &dialer{client: c}
+		c.paths.AvoidsPackets = forwardsAll
 	}
 	s.clients = append(s.clients, c)
 	return c

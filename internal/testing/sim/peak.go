@@ -48,6 +48,8 @@ type peakOptions struct {
 	resumesSessions bool
 	// isTCPOnly gives the clients no tickets.
 	isTCPOnly bool
+	// hasSingleConnections makes each client send all requests to one endpoint.
+	hasSingleConnections bool
 	// usesRegions puts the zones 30 to 70 ms apart, and the clients beside the first.
 	usesRegions bool
 	// handshakeScale is a factor for the costs of handshakes. A run with 0 shows which failures have another cause.

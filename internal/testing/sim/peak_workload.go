@@ -54,7 +54,7 @@ func (s *simulation) newPeakWorkload(options peakOptions, workerCount int, clien
 	w := &peakWorkload{simulation: s, leases: make([]peakLease, workerCount*leasesPerWorker)}
 	endpoints, nodes := listAddresses(s.nodes), slices.Clone(s.nodes)
 	for range workerCount + (workerCount+workersPerScheduler-1)/workersPerScheduler {
-		c := s.addClientWith(endpoints, false)
+		c := s.addClientWith(endpoints, options.hasSingleConnections)
 		c.site, c.callObserver, c.initialNodes = clientSite, w, nodes
 		c.dialer = &dialer{client: c, resumesSessions: options.resumesSessions}
 		c.afterInput = func() {

@@ -32,6 +32,9 @@ type ClientHost interface {
 
 // Client holds a ticket, and a Path to each node. It is not safe for concurrent use, and its times must be positive.
 type Client struct {
+	// AvoidsPackets makes the Client use its ticket only to open connections. It must not change after the first request.
+	AvoidsPackets bool
+
 	host   ClientHost
 	random io.Reader
 	ticket *heldTicket
@@ -73,8 +76,8 @@ func NewClient(host ClientHost, random io.Reader) *Client { return &Client{host:
 // AddPath makes the Client use p, which has only its exported fields set.
 func (c *Client) AddPath(p *Path) { c.paths = append(c.paths, p) }
 
-// UsesPackets reports whether the Client has a ticket, and no evidence that UDP is blocked.
-func (c *Client) UsesPackets() bool { return c.ticket != nil && !c.isBlocked }
+// UsesPackets reports whether the Client has a ticket for packets, and no evidence that UDP is blocked.
+func (c *Client) UsesPackets() bool { return c.ticket != nil && !c.isBlocked && !c.AvoidsPackets }
 
 // SendOutput passes the packets of output, which can be nil, to send. It releases output.
 func SendOutput(output *Batch, send func(Run)) {

@@ -133,7 +133,7 @@ func (c *Client) QueueRequest(p *Path, request *api.Request, now time.Duration) 
 		c.clusterID = request.ClusterId
 	}
 	c.checkTicket(p, now)
-	if c.ticket == nil {
+	if c.ticket == nil || c.AvoidsPackets {
 		c.useConnection(p, request, now)
 		return false
 	}

@@ -332,3 +332,12 @@ func FuzzClientHandlePacket(f *testing.F) {
 		}
 	})
 }
+
+func TestClientThatAvoidsPacketsJoinsOnlyConnections(t *testing.T) {
+	c := newIdleCluster(t, 3)
+	c.AvoidsPackets = true
+	c.runFor(time.Minute)
+	if c.expectConnections(1, 2); len(c.sent) > 0 {
+		t.Errorf("%d packets were sent, expected none", len(c.sent))
+	}
+}
