@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"net"
 	"net/netip"
+	"runtime"
 	"testing"
 	"time"
 
@@ -57,20 +58,37 @@ func startDatagramClient(t *testing.T) *datagramClient {
 	return c
 }
 
+func (c *datagramClient) sendOutput() {
+	datagram.SendOutput(c.TakeOutput(), func(run datagram.Run) { _, _ = c.socket.Write(run.Packets) })
+}
+
+func (c *datagramClient) send(request *api.Request) {
+	c.QueueRequest(&c.path, request, 1)
+	c.SealRequests(&c.path)
+	c.sendOutput()
+}
+
+// receive handles one packet, and returns its first response or nil.
+func (c *datagramClient) receive() (response *api.Response) {
+	packet := make([]byte, datagram.MaxPacketBytes)
+	count, err := c.socket.Read(packet)
+	requireNoError(c.t, err)
+	_, frames := c.HandlePacket(packet[:count], 1)
+	c.sendOutput()
+	for whole := range frame.Split(frames) {
+		response = &api.Response{}
+		requireNoError(c.t, response.UnmarshalVT(whole[frame.HeaderBytes:]))
+		break
+	}
+	return response
+}
+
 // call returns the response to request, or nil after a link failure.
 func (c *datagramClient) call(request *api.Request) *api.Response {
 	c.failure, request.Operation = nil, api.Operation_OPERATION_GET
-	c.QueueRequest(&c.path, request, 1)
-	c.SealRequests(&c.path)
-	for packet := make([]byte, datagram.MaxPacketBytes); c.failure == nil; {
-		datagram.SendOutput(c.TakeOutput(), func(run datagram.Run) { _, _ = c.socket.Write(run.Packets) })
-		count, err := c.socket.Read(packet)
-		requireNoError(c.t, err)
-		if _, frames := c.HandlePacket(packet[:count], 1); len(frames) > 0 {
-			response := &api.Response{}
-			if requireNoError(c.t, response.UnmarshalVT(frames[frame.HeaderBytes:])); response.CallId == request.CallId {
-				return response
-			}
+	for c.send(request); c.failure == nil; {
+		if response := c.receive(); response.GetCallId() == request.CallId {
+			return response
 		}
 	}
 	return nil
@@ -97,5 +115,40 @@ func TestClientOutageEndsSessionsAndRefusesJoins(t *testing.T) {
 		if response := c.call(&api.Request{CallId: uint64(1 + index)}); (response == nil) != hasOutage {
 			t.Errorf("call %d with hasOutage %t: response %v, failure %v", index, hasOutage, response, c.failure)
 		}
+	}
+}
+
+// Packets have no backpressure, so a request that waited for its rejection would take memory without a bound.
+func TestStalledServerRejectsRequestsInPacketsBeyondTheBoundOfItsQueue(t *testing.T) {
+	const valueBytes, burstCount, maxQueuedBytes = 1100, 32, 36 << 20
+	c := startDatagramClient(t)
+	isStalled, resumed := make(chan struct{}), make(chan struct{})
+	defer close(resumed)
+	go c.server.Call(func() {
+		close(isStalled)
+		<-resumed
+	})
+	<-isStalled
+	request := &api.Request{Operation: api.Operation_OPERATION_PUT, Value: make([]byte, valueBytes)}
+	deadline := time.Now().Add(4 * testTimeout)
+	requireNoError(t, c.socket.SetDeadline(deadline))
+	for c.server.GetStats().RejectedRequestCount == 0 {
+		if request.CallId > maxQueuedBytes/valueBytes {
+			t.Fatalf("none of %d requests of %d bytes has been rejected", request.CallId, valueBytes)
+		}
+		for range burstCount {
+			request.CallId++
+			c.send(request)
+			for !c.path.HasSession() {
+				c.receive()
+			}
+			c.path.ObserveResponse(&api.Response{CallId: request.CallId}, 1) // The client ignores its own limit.
+		}
+		for c.server.getDatagramStats().RequestCount < request.CallId && time.Now().Before(deadline) {
+			runtime.Gosched()
+		}
+	}
+	if response := c.receive(); response.GetStatus() != api.Status_STATUS_OVERLOADED {
+		t.Errorf("the first response is {%v}, expected OVERLOADED", response)
 	}
 }

@@ -53,7 +53,7 @@ func (d *dispatcher) getInput() *input {
 func (d *dispatcher) dispatch() (hasMoreWork bool) {
 	if in := d.collected; in != nil {
 		d.collected = nil
-		d.server.answerPings(in)
+		d.server.answerDirectly(in)
 		if d.queue.Len() > 0 || !d.admitWhole(in) {
 			d.queueFrames(in)
 		}

@@ -239,8 +239,9 @@ func (t *strand) handleFrame(f *inputFrame) {
 	switch {
 	case f.isDiscarded || t.server.isStopped.Load():
 	case f.rejection != nil:
-		isAnswered := t.rejectRequest(f)
-		if !isAnswered {
+		if response := t.server.encodeRejection(f); response != nil {
+			t.Reply(f.id, response)
+		} else {
 			t.rejectSender(f, *f.rejection)
 		}
 	case f.isMessage:

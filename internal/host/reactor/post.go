@@ -52,7 +52,7 @@ func (s *Server) handleBatch(batch *eventloop.Batch[*connection]) {
 
 // postInput passes each frame to its strands. The one that handles the last frame releases in.
 func (s *Server) postInput(in *input) {
-	s.answerPings(in)
+	s.answerDirectly(in)
 	receivers := in.routeFrames(s.router)
 	for _, receiver := range s.strands {
 		if receivers.Contains(receiver.index) {

@@ -53,9 +53,9 @@ func findCallID(payload []byte) uint64 {
 	}
 }
 
-// rejectRequest answers f with its rejection, without decoding it. It returns false if f has no call_id.
-func (t *strand) rejectRequest(f *inputFrame) (isAnswered bool) {
-	t.server.updateStats(func(stats *Stats) {
+// encodeRejection counts the rejection of f, and returns its response without decoding f. That is nil if f has no call_id.
+func (s *Server) encodeRejection(f *inputFrame) []byte {
+	s.updateStats(func(stats *Stats) {
 		stats.RejectedRequestCount++
 		if f.rejection.status == api.Status_STATUS_OVERLOADED {
 			stats.BufferRejectionCount++
@@ -64,8 +64,7 @@ func (t *strand) rejectRequest(f *inputFrame) (isAnswered bool) {
 	response := api.Response{CallId: findCallID(f.payload), Status: f.rejection.status, Message: f.rejection.Error()}
 	encoded, err := response.MarshalVT()
 	if err != nil || response.CallId == 0 {
-		return false
+		return nil
 	}
-	t.Reply(f.id, encoded)
-	return true
+	return encoded
 }

@@ -126,6 +126,7 @@ func (c *Client) Tick(now time.Duration) {
 		if p.previous != nil && c.isDue(p.previousUntil, now) {
 			c.closeSession(p, &p.previous)
 		}
+		c.checkJoinedConnection(p, now)
 		c.CheckConnection(p, now)
 		c.checkSilence(p, now)
 		c.checkJoin(p, now)

@@ -42,7 +42,7 @@ const (
 // connectionState describes the TCP connection of a path.
 type connectionState struct {
 	dialedAt, usedAt time.Duration
-	// ticket is nil unless the connection is joined, or is trying to. The node closes it when that expires.
+	// ticket is nil unless the connection is joined, or is trying to. It ends when that expires.
 	ticket *heldTicket
 	// immediateCallID is that of the last request without wait_ms, until it or a later one is answered.
 	immediateCallID uint64
@@ -76,6 +76,7 @@ func (c *Client) connect(p *Path, reason purpose, now time.Duration) {
 	var offered *api.Ticket
 	if held := c.ticket; held != nil && len(held.Sealed) > 0 && reason != purposeTicket { // Without TLS, the ticket is empty.
 		p.connection.ticket, offered = held, held.Ticket
+		c.isDue(held.expiresAt, now)
 	}
 	var handshakeDelay time.Duration
 	if reason == purposeSilence { // Packets can then show that an outage has ended, before the client moves to TCP.

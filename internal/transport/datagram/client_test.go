@@ -144,6 +144,19 @@ func TestBlockedClientRenewsItsTicketAndReplacesItsConnections(t *testing.T) {
 	}
 }
 
+func TestClientEndsABusyJoinedConnectionWithItsTicket(t *testing.T) {
+	c := newIdleCluster(t, 2)
+	c.ticketLifetime = 20 * time.Second
+	c.sendToAll()
+	n, held := c.nodes[1], c.ticket
+	for ; len(c.failures) == 0 && c.now < time.Minute; c.runFor(time.Second) {
+		c.send(n, &api.Request{Operation: api.Operation_OPERATION_WATCH})
+	}
+	if c.now < held.expiresAt || c.now > held.expiresAt+time.Second || n.path.connection.exists {
+		t.Errorf("the link failures %v have followed at %v, expected one at the ticket's end, %v", c.failures, c.now, held.expiresAt)
+	}
+}
+
 func TestRefusedConnectionReplacesTheTicket(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.nodes[0].refusal = RefusalTicket

@@ -12,6 +12,8 @@ const minRenewalInterval = time.Second
 // ErrTicketRevoked is the cause of the link failures that follow DropTicket.
 var ErrTicketRevoked = errors.New("the certificate of the node that issued the ticket is no longer trusted")
 
+var errTicketExpired = errors.New("the ticket of the connection has expired")
+
 type heldTicket struct {
 	*api.Ticket
 	clusterID          uint64
@@ -33,6 +35,14 @@ func (c *Client) checkTicket(p *Path, now time.Duration) {
 	}
 }
 
+// checkJoinedConnection ends the connection of p with its ticket. Whoever once had the cluster key would not.
+func (c *Client) checkJoinedConnection(p *Path, now time.Duration) {
+	if held := p.connection.ticket; held != nil && c.isDue(held.expiresAt, now) {
+		c.closeConnection(p)
+		c.fail(p, errTicketExpired)
+	}
+}
+
 // HandleTicket takes the outcome of a ClientHost.FetchTicket at dialedAt, and reports whether the Client now uses it.
 func (c *Client) HandleTicket(greeting *api.Greeting, dialedAt, now time.Duration) (isAdopted bool) {
 	return c.adoptTicket(greeting, true, dialedAt, now)
@@ -50,12 +60,13 @@ func (c *Client) adoptTicket(greeting *api.Greeting, isNeeded bool, dialedAt, no
 			return false
 		}
 	}
-	// The node has measured the lifetime after the dial. The margin is for the difference between nodes' clocks.
+	// The node has measured the lifetime after the dial. The margin is for the difference between nodes' clocks,
+	// and is random so that the connections of a fleet do not end together.
 	lifetime := time.Duration(offered.LifetimeMs) * time.Millisecond
 	c.ticket = &heldTicket{
 		Ticket: offered, clusterID: greeting.ClusterId,
 		renewAt:   now + max(c.drawBetween(lifetime/2, lifetime*3/4), minRenewalInterval),
-		expiresAt: dialedAt + lifetime - lifetime/16,
+		expiresAt: dialedAt + lifetime - c.drawBetween(lifetime/16, lifetime/8),
 	}
 	c.handshakeDuration, c.blockPermille = now-dialedAt, c.drawBetween(time.Second/3, time.Second/2)/time.Millisecond
 	for _, p := range c.paths {
