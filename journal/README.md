@@ -124,6 +124,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Datagrams on a saturated node](datagram-saturation.md)
 - [One handshake for each worker](tickets.md)
 - [A review of tickets, datagrams and TLS resumption](ticket-review.md)
+- [Connections without a handshake](joined-connections.md)
 - [Withdrawing a planted cluster key, and authenticating heartbeats](key-withdrawal.md)
 - [Where a request's time goes on separate machines](peer-packets.md)
 - [The roofline of a request](roofline.md)

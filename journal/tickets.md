@@ -55,7 +55,7 @@ The handshakes of the first two rows include up to 150 for reading the metrics.
 
 Renewals still wait for up to 14.5 s of their 15. The core relays meanwhile, but each new connection postpones its search for a relay by a second.
 **Real processes still lose leases.** `fleet-udp-block` at 87,000 ops/s lost 5,513 of 100,380 in one valid run, without a failover. An invalid run before these changes, at 130,000, had lost 146,706 of 150,000.
-The complete remedy is probably to carry joins and packets on plain TCP connections, which would cost an accept instead of a handshake. We did not build it.
+The complete remedy is probably to carry joins and packets on plain TCP connections, which would cost an accept instead of a handshake. [Joined connections](joined-connections.md) later replaced the pacing.
 
 ## Tickets against resumption
 
