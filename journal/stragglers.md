@@ -39,5 +39,9 @@ The runs with 48 nodes have 40% of the reads. The last one predates the halving 
 ## Not done
 
 - **A slow node still gets all its partitions back** within 20 s of its probation. On those machines most marks were the first of their node, so a longer memory would have saved few.
-- **Saturated nodes can still be failed over.** With every survivor saturated, 19 live owners were unreachable for over 500 ms, because their heartbeats share the machine's one network queue.
-  A timeout that grows with the reported delay would also delay the failover of a zone at peak load.
+
+## Failovers of saturated owners
+
+With every survivor saturated, 19 live owners were unreachable for over 500 ms, because their heartbeats share the machine's one network queue.
+A timeout that grows with the reported delay would also delay the failover of a zone at peak load. But a failed owner sends no report after its replicas have begun to miss it, and a live one does.
+So a saturated owner gets 200 ms for such a report, and then 2 s for its links. Only the model of the controller has tested that.

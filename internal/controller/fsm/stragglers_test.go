@@ -67,3 +67,25 @@ func TestSurvivorsOfAZoneHandOverOnlyWhileMostHaveRoom(t *testing.T) {
 	ownedCount := len(survivors[1].listOwned())
 	survivors[1].waitForOwnedCount(2*time.Second, ownedCount*2/3)
 }
+
+func TestSaturatedOwnerThatStillReportsIsFailedOverOnlyAfterSeconds(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	p, owner, first, second := c.getMembers()
+	owner.setSpeed(overloaded, 1000)
+	c.run(time.Second)
+	c.cut(owner, first)
+	c.cut(owner, second)
+	c.expectNoEpochChange(2 * time.Second)
+	c.waitUntil(time.Second, "the failover", func() bool { return p.Info.Active.Owner != owner.id })
+}
+
+func TestSaturatedOwnerThatPausesIsFailedOverWithinASecond(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 100 * time.Millisecond {
+		c := newSinglePartitionCluster(t, 3)
+		p, owner, _, _ := c.getMembers()
+		owner.setSpeed(overloaded, 1000)
+		c.run(time.Second + phase)
+		owner.isPaused = true
+		c.waitUntil(time.Second, "the failover", func() bool { return p.Info.Active.Owner != owner.id })
+	}
+}

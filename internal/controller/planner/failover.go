@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/ownership"
 	"github.com/epochkv/epochkv/internal/controller/state"
@@ -15,6 +16,8 @@ type ownerFault struct {
 	format string
 	// isCertain is set if no later report is likely to refute the fault.
 	isCertain bool
+	// mayBeLoad is set if the owner is saturated, so that its heartbeats can be lost in a queue.
+	mayBeLoad bool
 }
 
 // failOver begins an epoch, and returns true, if fault is certain or has lasted, and another epoch can be activated.
@@ -24,7 +27,7 @@ func (r *reconciler) failOver(p *state.Partition, owner *state.Node, fault owner
 		r.GetProgress(p).Suspicion.Stop()
 		return false
 	}
-	if !fault.isCertain && !r.hasLasted(p, ownership.Unavailable, r.policy.SettleDelay) {
+	if !fault.isCertain && !r.hasLasted(p, ownership.Unavailable, r.getFailoverDelay(p, owner, fault)) {
 		return false
 	}
 	r.noteFailure(owner)
@@ -33,28 +36,42 @@ func (r *reconciler) failOver(p *state.Partition, owner *state.Node, fault owner
 	return true
 }
 
+// getFailoverDelay returns the time for which an uncertain fault must last. It is long only for an owner that has
+// reported since about the fault's start, which a failed one has not. A failover would add to the load that has caused it.
+func (r *reconciler) getFailoverDelay(p *state.Partition, owner *state.Node, fault ownerFault) time.Duration {
+	suspectedAt := r.clock.Now()
+	if suspicion := r.GetProgress(p).Suspicion; suspicion.IsRunning {
+		suspectedAt = suspicion.StartedAt
+	}
+	if fault.mayBeLoad && r.health.GetHealth(owner).HeardAt > suspectedAt-r.policy.SettleDelay {
+		return r.policy.SilenceTimeout
+	}
+	return r.policy.SettleDelay
+}
+
 // findOwnerFault returns the evidence that the active epoch has ended, or cannot commit.
 func (r *reconciler) findOwnerFault(p *state.Partition, s *situation) ownerFault {
 	active, owner := p.Info.Active, s.nodes[0]
 	switch {
 	case owner.Info.IsRemoved:
-		return ownerFault{"%s was declared lost", true}
+		return ownerFault{format: "%s was declared lost", isCertain: true}
 	case owner.Info.Incarnation != active.OwnerIncarnation:
-		return ownerFault{"%s restarted", true}
+		return ownerFault{format: "%s restarted", isCertain: true}
 	case r.noteOutvotedOwner(p):
-		return ownerFault{"the state of %s differed from that of both replicas", true}
+		return ownerFault{format: "the state of %s differed from that of both replicas", isCertain: true}
 	case s.IsIsolated(0):
-		return ownerFault{"%s was unreachable from both replicas", r.areReplicasCertain(p, owner)}
+		mayBeLoad := r.health.HasRecentReport(owner) && r.health.IsSaturated(owner)
+		return ownerFault{format: "%s was unreachable from both replicas", isCertain: !mayBeLoad && r.areReplicasCertain(p, owner), mayBeLoad: mayBeLoad}
 	case s.Members[0].IsStalled:
-		return ownerFault{"the disk of %s stalled", false}
+		return ownerFault{format: "the disk of %s stalled"}
 	case r.hasResigned(p, owner):
-		return ownerFault{"%s gave up its epoch", false}
+		return ownerFault{format: "%s gave up its epoch"}
 	case r.health.GetHighestPromise(p) > active.Number:
-		return ownerFault{"a member promised an epoch above that of %s", false}
+		return ownerFault{format: "a member promised an epoch above that of %s"}
 	case !r.GetProgress(p).hasServed && !p.Info.IsComplete &&
 		r.queue.hasElapsed(p, r.GetProgress(p).epochProgress.changedAt, r.policy.ChangeTimeout):
 		// The owner may be cut off from the controller, and then never learns that its epoch is active.
-		return ownerFault{"%s did not confirm that it serves", true}
+		return ownerFault{format: "%s did not confirm that it serves", isCertain: true}
 	default:
 		return ownerFault{}
 	}
