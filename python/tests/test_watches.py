@@ -76,6 +76,28 @@ def test_cache_lists_again_after_lost_history(client, proxied_client, proxy, key
         assert cache.wait_until(lambda entries: not entries, TIMEOUT_SECONDS)
 
 
+def test_watch_takes_the_cursor_of_a_redirect_that_follows_the_new_route(proxied_client, proxy, key):
+    def announce_new_epoch(attempt):
+        route = {"partition": attempt.request.partition, "epoch": attempt.request.epoch + 1}
+        route["members"] = [{"name": "n1", "address": proxy.address}]
+        return reject_with(protocol.STATUS_REDIRECT, routes=[route], root_count=16)(attempt)
+
+    def redirect_late(attempt):
+        wait_until(lambda: proxy.attempts[-1].request.epoch > attempt.request.epoch)
+        return reject_with(protocol.STATUS_REDIRECT, commit_version=attempt.request.after_version + 7)(attempt)
+
+    def list_cursors():
+        return [attempt.request.after_version for attempt in proxy.attempts if attempt.request.wait_ms]
+
+    proxy.faults = [forward_attempt, redirect_late, announce_new_epoch]
+    proxy.default_fault = reject_with(protocol.STATUS_NOT_FOUND)
+    with proxied_client.watch(key):
+        wait_until(list_cursors)
+        proxied_client.get(key)
+        wait_until(lambda: len(list_cursors()) > 1)
+    assert list_cursors()[1] == list_cursors()[0] + 7
+
+
 def interrupt_at_call(call_number, function):
     """Raises KeyboardInterrupt at an entry of a function, where CPython can run a signal handler."""
     numbers = itertools.count()

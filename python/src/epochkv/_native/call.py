@@ -77,6 +77,15 @@ class Call:
         if self.queue_index == RENEWAL_QUEUE and len(request.value) > _MAX_RENEWAL_VALUE_BYTES:
             self.queue_index = CALL_QUEUE
 
+    def leave_node(self) -> None:
+        """Makes the call wait for its next dispatch. An unanswered attempt can still end it with a success."""
+        if node := self.node:
+            if self.attempt_id:
+                self.earlier_attempts += ((node, self.attempt_id),)
+            else:
+                node.remove_held_call(self)
+        self.node, self.attempt_id, self.review_time, self.retry_time = None, 0, 0.0, math.inf
+
 
 def list_keys(request: Request) -> list[bytes]:
     if request.operation != protocol.OPERATION_TRANSACTION:

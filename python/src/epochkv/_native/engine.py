@@ -16,18 +16,12 @@ from .._tls import Credentials
 from ..api import protocol_pb2 as protocol
 from ..api.request_pb2 import Request, Response
 from .call import POLL_QUEUE, RENEWAL_QUEUE, Call
-from .node import OVERDUE_SECONDS, Node, describe_response
+from .node import Node, describe_response
+from .review import Reviewer
 from .router import Router
 from .routes import Route
 from .unresolved import UnresolvedWrites, is_plain_renewal
 
-_REVIEW_INTERVAL_SECONDS = 0.05
-# If many calls wait, reviews are spaced so that they take this share of the time.
-_MAX_REVIEW_SHARE = 0.2
-_MAX_LOOP_DELAY_SECONDS = 0.5
-_STALL_SECONDS = 1.25
-# The node of a long poll is pinged after this long without a response.
-_POLL_SILENCE_SECONDS = 1.0
 # An older seen version leaves a write too little time for its retries. A plain renewal can start again instead.
 _MAX_SEEN_VERSION_AGE_SECONDS = 7.0
 _MAX_RENEWAL_SEEN_VERSION_AGE_SECONDS = 20.0
@@ -67,17 +61,13 @@ class Engine:
     ) -> None:
         self.router = Router(self, addresses, tls, cluster_id, endpoints_only)
         self.unresolved = UnresolvedWrites(self)
+        self.reviewer = Reviewer(self)
         # The message of the ClosedError of each new call. It is empty while the client is open.
         self.closed_error = ""
         self.on_succession: Callable[[str], object] = lambda _: None
-        # The recent lateness of the event loop's timers. A response can wait unread for that long.
-        self.loop_delay = 0.0
         self._client_id = int.from_bytes(os.urandom(8)) | 1
         self._sequences = itertools.count(1)
-        self._calls: dict[Call, None] = {}
-        self._review_timer: asyncio.TimerHandle | None = None
-        self._needs_full_review = False
-        self._earliest_review_time = 0.0
+        self.calls: dict[Call, None] = {}
         _engines.add(self)
 
     @functools.cached_property
@@ -126,7 +116,7 @@ class Engine:
     async def wait_for_earlier_writes(self, request: Request, timeout: float, is_write: bool) -> None:
         if tasks := self.unresolved.list_blocking_tasks(request, is_write):
             _, pending = await asyncio.wait(tasks, timeout=None if timeout == math.inf else timeout)
-            if pending:
+            if pending or any(task.cancelled() for task in tasks):
                 raise UnavailableError(f"an earlier write of the key is still unresolved after {timeout:g} s")
 
     async def close(self) -> None:
@@ -137,7 +127,7 @@ class Engine:
             return
         self.closed_error = "the client is closed"
         tasks = set(self.router.tasks)
-        for call in list(self._calls):
+        for call in list(self.calls):
             self.fail_call(call, ClosedError(self.closed_error))
         for task in tasks:
             task.cancel()
@@ -146,35 +136,26 @@ class Engine:
         if tasks:
             await asyncio.wait(tasks)
 
-    def schedule_review(self) -> None:
-        """Follows a change of a route or a node."""
-        if self._calls and not self._needs_full_review:
-            self._needs_full_review = True
-            if self._review_timer:
-                self._review_timer.cancel()
-            delay = max(self._earliest_review_time - time.monotonic(), 0)
-            self._review_timer = self.loop.call_later(delay, self._review_calls)
-
     def detach_calls(self, node: Node) -> None:
         """Follows the end of the connection to node."""
-        for call in self._calls:
+        for call in self.calls:
             if call.node is node:
-                self._leave_node(call)
+                call.leave_node()
                 call.last_error = node.last_error
         node.attempts.clear()
-        self.schedule_review()
+        self.reviewer.schedule_review()
 
     def fail_unrouted_calls(self, error: Error) -> None:
-        for call in [call for call in self._calls if call.route is None]:
+        for call in [call for call in self.calls if call.route is None]:
             self.fail_call(call, error)
 
     def handle_succession(self, error: Error, has_reached_predecessor: bool) -> None:
         """Ends the handles and the calls of the replaced cluster. Reads of one key continue in its successor."""
         self.unresolved.record_succession(has_reached_predecessor)
         self.on_succession(str(error))
-        for call in list(self._calls):
+        for call in list(self.calls):
             if call.operation == protocol.OPERATION_GET:
-                self._leave_node(call)
+                call.leave_node()
                 call.request.cluster_id, call.route, call.retry_time = 0, None, math.inf
             elif call.request.cluster_id:
                 self.fail_call(call, error)
@@ -209,7 +190,7 @@ class Engine:
                 route.seen_version = version
         if call.failure_count:
             route.record_retry_success()
-            self.schedule_review()
+            self.reviewer.schedule_review()
         self._finish_call(call, response)
 
     def _handle_rejection(self, call: Call, route: Route, node: Node, response: Response, now: float) -> None:
@@ -258,12 +239,11 @@ class Engine:
         )
 
     def _start_call(self, call: Call, now: float) -> None:
-        self._calls[call] = None
-        if self._review_timer is None:
-            self._review_timer = self.loop.call_later(_REVIEW_INTERVAL_SECONDS, self._review_calls)
-        self._dispatch_call(call, now)
+        self.calls[call] = None
+        self.reviewer.start_reviews()
+        self.dispatch_call(call, now)
 
-    def _dispatch_call(self, call: Call, now: float) -> None:
+    def dispatch_call(self, call: Call, now: float) -> None:
         """Passes call, which no node has, to a node if it can. Otherwise the next review tries again."""
         router, request = self.router, call.request
         if self.closed_error:
@@ -283,8 +263,12 @@ class Engine:
             self._finish_call(call, Response())  # The caller has waited for the route of its key.
             return
         if call.partition and call.partition != route.partition:
-            lost = _errors.HistoryLostError(f"partition {call.partition} is not a partition of the cluster")
-            self.fail_call(call, PartitionSplitError() if route.partition > call.partition else lost)
+            if route.partition > call.partition:
+                self.fail_call(call, PartitionSplitError())
+            elif route.seen_time > call.start_time:
+                self.fail_call(call, _errors.HistoryLostError(f"partition {route.partition} has not split"))
+            else:
+                self._wait_for_probe(call, route)  # Only its owner can tell whether the route is outdated.
             return
         is_relayed = not route.owner.is_responsive or router.endpoints_only
         if is_relayed or now != call.start_time:
@@ -298,7 +282,7 @@ class Engine:
 
     def _schedule_first_review(self, call: Call, now: float) -> None:
         if now == call.start_time:
-            self.schedule_review()
+            self.reviewer.schedule_review()
 
     def _identify_write(self, call: Call, route: Route, now: float) -> bool:
         """Sets the request ID and the seen version, and returns False if the write cannot be sent now."""
@@ -323,7 +307,7 @@ class Engine:
         return True
 
     def _wait_for_probe(self, call: Call, route: Route) -> None:
-        async def fetch_seen_version(waiters: list[Call]) -> None:
+        async def fetch_seen_version(waiters: dict[Call, None]) -> None:
             request = Request(operation=protocol.OPERATION_PROBE, route_hash=call.key_hash)
             try:
                 await self.execute(request, _MAX_SEEN_VERSION_AGE_SECONDS, partition=route.partition)
@@ -335,104 +319,20 @@ class Engine:
                         waiter.last_error = error
 
         def dispatch_waiters(_: object) -> None:
-            waiters, route.probe_waiters, now = route.probe_waiters or [], None, time.monotonic()
+            waiters, route.probe_waiters, now = route.probe_waiters or {}, None, time.monotonic()
             for waiter in waiters:
-                if waiter in self._calls and waiter.node is None and waiter.retry_time == math.inf:
-                    self._dispatch_call(waiter, now)
+                if waiter in self.calls and waiter.node is None and waiter.retry_time == math.inf:
+                    self.dispatch_call(waiter, now)
 
         if route.probe_waiters is None:
-            route.probe_waiters = []
+            route.probe_waiters = {}
             self.router.start_task(fetch_seen_version(route.probe_waiters)).add_done_callback(dispatch_waiters)
-        route.probe_waiters.append(call)
-
-    def _review_calls(self) -> None:
-        now, start_cpu_time = time.monotonic(), time.thread_time()
-        lateness = self.loop.time() - self._review_timer.when() if self._review_timer else 0.0
-        self.loop_delay = max(min(lateness, _MAX_LOOP_DELAY_SECONDS), self.loop_delay * 0.8)
-        is_full, self._needs_full_review, self._review_timer = self._needs_full_review, False, None
-        calls = [call for call in self._calls if is_full or call.review_time <= now or call.deadline <= now]
-        calls.sort(key=lambda call: call.queue_index)  # Renewals get their partition's retries first.
-        unrouted_hashes: dict[int, None] = {}
-        stalled_routes: set[Route] = set()
-        nodes: dict[Node, bool] = {}
-        try:
-            for call in calls:
-                if call not in self._calls:
-                    continue
-                if call.deadline <= now:
-                    self.expire_call(call)
-                elif self._review_call(call, nodes, now) and call.route and call.route.is_current:
-                    stalled_routes.add(call.route)
-                elif call.route is None and call in self._calls:
-                    unrouted_hashes[call.key_hash] = None
-            for node, is_overdue in nodes.items():
-                node.release_calls(now)
-                if is_overdue:
-                    node.check_health(now)
-            if unrouted_hashes:
-                self.router.look_up_routes(list(unrouted_hashes), now)
-            if stalled_routes:
-                self.router.subscribe_to_routes(stalled_routes, now)
-        finally:
-            pause = min((time.thread_time() - start_cpu_time) / _MAX_REVIEW_SHARE, _MAX_LOOP_DELAY_SECONDS)
-            self._earliest_review_time = now + pause
-            if self._calls and self._review_timer is None:
-                self._review_timer = self.loop.call_later(max(pause, _REVIEW_INTERVAL_SECONDS), self._review_calls)
-
-    def _review_call(self, call: Call, nodes: dict[Node, bool], now: float) -> bool:
-        """Advances call, and reports whether it waits for a newer route. It marks an overdue node in nodes."""
-        route, node = call.route, call.node
-        if route is not None and route.is_current:
-            if node is not None:
-                if node.is_responsive:
-                    return self._review_attempt(call, route, node, nodes, now)
-                nodes[node] = True
-                other = route.owner if route.owner.is_responsive else self.router.select_relay(route, now)
-                if other is None:
-                    return True
-            elif call.retry_time != math.inf:
-                if now < call.retry_time or not route.take_retry(now):
-                    return not isinstance(call.last_error, OverloadedError) or now - call.start_time > _STALL_SECONDS
-            elif route.probe_waiters is not None and call.is_write and call.unknown_count == 0:
-                return False
-        self._leave_node(call)
-        self._dispatch_call(call, now)
-        if call.route is None or call.node is not None:
-            return call.failure_count > 1
-        # A dial that has just begun is no reason to doubt the route.
-        owner = call.route.owner
-        return owner.last_error is not None or now - owner.failure_time > OVERDUE_SECONDS
-
-    def _review_attempt(self, call: Call, route: Route, node: Node, nodes: dict[Node, bool], now: float) -> bool:
-        overdue_time = now - call.due_time - node.request_delay - node.round_trip - 2 * self.loop_delay
-        if call.attempt_id == 0 or overdue_time < OVERDUE_SECONDS:
-            nodes[node] = nodes.get(node, False) or now - node.heard_time > _POLL_SILENCE_SECONDS
-            if call.attempt_id and call.queue_index == POLL_QUEUE:
-                call.review_time = min(now + _POLL_SILENCE_SECONDS / 2, call.due_time + OVERDUE_SECONDS)
-            return False
-        nodes[node] = True
-        # The attempt is lost if the node has answered a ping that left long after it.
-        loss_delay = max(2 * OVERDUE_SECONDS, 2 * node.request_delay) * 2 ** min(len(call.earlier_attempts), 3)
-        if node.confirmed_time > call.due_time + loss_delay and route.take_retry(now):
-            if call.request.allow_forwarding:
-                route.record_relay_failure(node, now)
-            call.failure_count += 1
-            self._leave_node(call)
-            self._dispatch_call(call, now)
-        return overdue_time > _STALL_SECONDS or call.failure_count > 0
-
-    def _leave_node(self, call: Call) -> None:
-        if node := call.node:
-            if call.attempt_id:
-                call.earlier_attempts += ((node, call.attempt_id),)
-            else:
-                node.remove_held_call(call)
-        call.node, call.attempt_id, call.review_time, call.retry_time = None, 0, 0.0, math.inf
+        route.probe_waiters[call] = None
 
     def _remove_call(self, call: Call) -> None:
-        self._calls.pop(call, None)
+        self.calls.pop(call, None)
         if call.node:
-            self._leave_node(call)
+            call.leave_node()
         for node, attempt_id in call.earlier_attempts:
             node.attempts.pop(attempt_id, None)
 

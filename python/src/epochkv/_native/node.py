@@ -93,11 +93,11 @@ class Node:
         if self._ping_times:
             silence = now - max(next(iter(self._ping_times.values())), self.heard_time)
             if self.is_responsive and silence > _PING_TIMEOUT_SECONDS + 2 * (
-                self.round_trip + self._router.engine.loop_delay
+                self.round_trip + self._router.engine.reviewer.loop_delay
             ):
                 self.is_responsive, self.failure_time = False, now
                 self.last_error = UnavailableError(f"{self.address} does not answer a ping")
-                self._router.engine.schedule_review()
+                self._router.engine.reviewer.schedule_review()
         max_silence = _ENDPOINT_SILENCE_SECONDS if self in self._router.endpoints else _MEMBER_SILENCE_SECONDS
         if now - self.failure_time > max_silence + 4 * self.round_trip:
             self.start_dial(now)
@@ -226,7 +226,7 @@ class Node:
 
     def _mark_responsive(self) -> None:
         self.is_responsive, self.failure_time, self.last_error = True, math.inf, None
-        self._router.engine.schedule_review()
+        self._router.engine.reviewer.schedule_review()
 
     def fail_connection(self, error: Error) -> None:
         self._delay_dial()
@@ -266,7 +266,7 @@ class Node:
 
     def _end_dial(self, _: object) -> None:
         self.dial_task = None
-        self._router.engine.schedule_review()
+        self._router.engine.reviewer.schedule_review()
 
     async def _shake_hands(self, connection: Connection) -> str:
         """Returns the node's name once it has greeted from the client's cluster, or from its successor."""

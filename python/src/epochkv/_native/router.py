@@ -106,7 +106,7 @@ class Router:
             nodes = [self._get_node(member.address) for member in members]
             has_learned |= self.table.store_route(Route(partition, epoch, nodes, members[0].name), now)
         if has_learned:
-            self.engine.schedule_review()
+            self.engine.reviewer.schedule_review()
         return has_learned
 
     def select_relay(self, route: Route, now: float) -> Node | None:
@@ -221,7 +221,7 @@ class Router:
             backoff = min(0.01 * 2 ** min(series.failure_count, 8), 0.25) * random.uniform(0.5, 1)
             await asyncio.sleep(start_time + backoff - now)
         finally:
-            self.engine.schedule_review()
+            self.engine.reviewer.schedule_review()
 
     async def _maintain_connections(self) -> None:
         """Replaces the connections that have an earlier certificate, and drops idle connections and departed nodes."""

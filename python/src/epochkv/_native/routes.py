@@ -11,7 +11,7 @@ if TYPE_CHECKING:
 
 _OPENING_BRACE = ord("{")
 _RETRIES_PER_SECOND = 10
-# A split is forgotten if its child has been stalled for this long, and the nodes still name the parent.
+# A split is forgotten if its children have had no outcome for this long, and the nodes still name the parent.
 _LOST_SPLIT_SECONDS = 3.0
 
 
@@ -40,10 +40,11 @@ class Route:
         self.owner = members[0]
         self.owner_name = owner_name
         self.is_current = True
+        self.replace_time = math.inf
         self.seen_version = 0
         self.seen_time = -math.inf
-        # The writes that wait for a PROBE, or None if none is in progress.
-        self.probe_waiters: list[Call] | None = None
+        # The calls that wait for a PROBE, or None if none is in progress.
+        self.probe_waiters: dict[Call, None] | None = None
         # The time since which calls have waited for a newer route. It is infinite after an outcome.
         self.stall_time = math.inf
         self.relay: Node | None = None
@@ -97,7 +98,9 @@ class RouteTable:
         ancestors = [partition >> depth for depth in range(1, (partition // self.root_count).bit_length())]
         if partition in self._split_partitions:
             replaced = [other for other in self.routes.values() if is_within(other.partition, partition)]
-            if all(now - other.stall_time < _LOST_SPLIT_SECONDS for other in replaced):
+            for other in replaced:
+                other.stall_time = min(other.stall_time, now)
+            if any(now - other.stall_time < _LOST_SPLIT_SECONDS for other in replaced):
                 return False
             self._split_partitions = {other for other in self._split_partitions if not is_within(other, partition)}
         else:
@@ -109,7 +112,7 @@ class RouteTable:
                     return False
                 route.seen_version, route.seen_time = known.seen_version, known.seen_time
         for known in replaced:
-            known.is_current = False
+            known.is_current, known.replace_time = False, now
             del self.routes[known.partition]
         self.routes[partition] = route
         self._split_partitions.update(ancestors)
