@@ -1,8 +1,10 @@
 """A cluster of real processes. EPOCHKV_BINARY names the server binary; the default is epochkv on the PATH."""
 
 import contextlib
+import itertools
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -78,12 +80,18 @@ def start_cluster(directory, *flags):
         yield Cluster(json.loads((directory / "data/cluster.json").read_text()))
 
 
+def iterate_free_addresses():
+    """Avoids the ephemeral ports, which another test's connection could take before a server listens."""
+    for port in random.sample(range(30000, 32768), 100):
+        with contextlib.suppress(OSError):
+            socket.create_server(("127.0.0.1", port)).close()
+            yield f"127.0.0.1:{port}"
+
+
 @contextlib.contextmanager
 def start_successor(directory, backup_path):
     """Yields a cluster that has been restored from backup_path, which `epochkv dev` cannot create."""
-    with contextlib.ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(4)]
-        controller, *nodes = (f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners)
+    controller, *nodes = itertools.islice(iterate_free_addresses(), 4)
     commands = [["controller", "--id", "c1", "--listen", controller, "--peers", f"c1={controller}"]]
     for index, address in enumerate(nodes):
         commands.append(

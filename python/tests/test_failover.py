@@ -169,6 +169,6 @@ def test_call_leaves_an_isolated_node_behind_a_load_balancer_within_10_seconds(
 
 
 def test_list_succeeds_if_its_response_takes_half_the_timeout(proxy, key):
-    proxy.default_fault = lambda attempt: time.sleep(2.5) or attempt.forward()
-    with connect_through(proxy.address, timeout=5) as slow_client:
+    proxy.default_fault = lambda attempt: time.sleep(5) or attempt.forward()
+    with connect_through(proxy.address, timeout=10) as slow_client:
         assert not slow_client.list_prefix(key).entries

@@ -201,7 +201,8 @@ def test_thousands_of_leases_share_threads(client, executor, key):
     executor.shutdown()
     assert not leases[-1].wait_until_ended(5.5)
     assert threading.active_count() < 30
-    assert all(lease.is_held() for lease in leases)
+    for lease in leases:
+        lease.check_held()
     assert len(client.list_prefix(key).entries) == len(leases)
 
 

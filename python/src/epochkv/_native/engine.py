@@ -142,7 +142,6 @@ class Engine:
             if call.node is node:
                 call.leave_node()
                 call.last_error = node.last_error
-        node.attempts.clear()
         self.reviewer.schedule_review()
 
     def fail_unrouted_calls(self, error: Error) -> None:

@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 OVERDUE_SECONDS = 0.2
 _HELLO = Hello(protocol_version=3).SerializeToString()
 _DIAL_TIMEOUT_SECONDS = 10.0
+_DRAIN_SECONDS = 15.0
 _PING_TIMEOUT_SECONDS = 0.15
 # A silent connection is replaced after this long. An endpoint can be a load balancer, which may choose another node.
 _MEMBER_SILENCE_SECONDS = 7.0
@@ -257,12 +258,26 @@ class Node:
             if isinstance(error, ssl.SSLCertVerificationError):
                 self.disconnect(self.last_error)  # The same server may be behind the existing connection.
         else:
+            if self.connection and self.attempts:
+                self._drain_connection(self.connection)
+                self.connection = None
             self.disconnect()
             self.connection, self.name, self.heard_time = connection, name, time.monotonic()
             connection.on_input = self._handle_input
             connection.on_drain = lambda: self.release_calls(time.monotonic())
             connection.on_close = lambda cause: self.fail_connection(UnavailableError(f"{self.address}: {cause!r}"))
             self._mark_responsive()
+
+    def _drain_connection(self, replaced: Connection) -> None:
+        """Closes replaced later. Until then a success on it still ends its call, so a slow node is not starved."""
+
+        def handle_input(responses: list[Response]) -> None:
+            for response in responses:
+                if call := self.attempts.pop(response.call_id, None):
+                    self._router.engine.handle_response(call, self, response, time.monotonic())
+
+        replaced.on_input, replaced.on_drain, replaced.on_close = handle_input, lambda: None, lambda _: None
+        self._router.start_task(asyncio.sleep(_DRAIN_SECONDS)).add_done_callback(lambda _: replaced.close())
 
     def _end_dial(self, _: object) -> None:
         self.dial_task = None
