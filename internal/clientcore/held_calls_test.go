@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -74,4 +75,18 @@ func TestCallThatWouldBeLateIsSentOnceTheOverloadEnds(t *testing.T) {
 	h.serveAfter(roundTrip, &api.Response{})
 	h.startRead()
 	expectError(t, h.wait(late).Err, nil)
+}
+
+func TestCallsThatHaveWaitedForTheirRouteStartWithASmallWindow(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.Silent = map[string]bool{"a": true, "b": true, "c": true}
+	h.Serve = func(attempt) *api.Response { return nil }
+	for index := range 100 {
+		h.start(newGet(fmt.Sprint(index)), 15*time.Second)
+	}
+	h.Advance(time.Second)
+	clear(h.Silent)
+	h.RunUntil("the first read", func() bool { return len(h.GetSent(api.Operation_OPERATION_GET)) > 0 })
+	h.Advance(pool.MinOverdueDelay / 2)
+	expectEqual(t, "GET count", len(h.GetSent(api.Operation_OPERATION_GET)), 4)
 }

@@ -34,6 +34,9 @@ func (c *Control) Hold(call *Entry, owner *pool.Peer, now time.Duration) (isHeld
 	if p.congestedTarget != nil {
 		c.checkCongestion(p)
 	}
+	if w := &p.windows[call.class]; !w.isSizeKnown && now-call.startedAt >= pool.MinOverdueDelay {
+		w.markSilent() // The calls that have waited for a handshake or a route would otherwise all leave at once.
+	}
 	if len(p.held[call.class]) == 0 && p.hasRoom(call.class, now) || call.isAdmitted || call.isExempt || call.request.WaitMs > 0 {
 		return false
 	}

@@ -23,6 +23,7 @@ const (
 	// entryBytes is about the size of an entry.
 	entryBytes = 128
 	// queryStride is the inverse of the weight of a tenant's queries, relative to its other requests of their class.
+	// In the class of renewals they so get as much time as calls.
 	queryStride = 8
 	// MaxCopiedBytes is the size of the largest payload that a Queue copies.
 	MaxCopiedBytes = 256 << 10
@@ -212,14 +213,15 @@ func (q *Queue[T]) Pop(now time.Duration) (request Request[T], cost int) {
 	if !request.IsExpired(now) {
 		cost = GetCost(request.Payload, startsTurn) + int(request.ExtraCost)
 	}
-	source.deficit, owner.deficit = source.deficit-cost, owner.deficit-cost
+	weightedCost := cost
 	if request.IsQuery {
-		owner.deficit -= (queryStride - 1) * cost
+		weightedCost *= queryStride
 	}
+	source.deficit, owner.deficit = source.deficit-cost, owner.deficit-weightedCost
 	if classIndex == api.RequestClass_REQUEST_CLASS_BACKGROUND {
 		q.backgroundCredit -= cost
 	}
-	q.virtualTime, c.virtualTime = c.virtualTime, c.virtualTime+int64(cost)*strides[classIndex]
+	q.virtualTime, c.virtualTime = c.virtualTime, c.virtualTime+int64(weightedCost)*strides[classIndex]
 	byteCount := entryBytes + removed.copiedBytes
 	q.length, c.byteCount, owner.byteCount = q.length-1, c.byteCount-byteCount, owner.byteCount-byteCount
 	if source.entries.Len() == 0 {
