@@ -90,3 +90,20 @@ func TestCallsThatHaveWaitedForTheirRouteStartWithASmallWindow(t *testing.T) {
 	h.Advance(pool.MinOverdueDelay / 2)
 	expectEqual(t, "GET count", len(h.GetSent(api.Operation_OPERATION_GET)), 4)
 }
+
+// No later answer in the background class would show that its latency has fallen.
+func TestStaleReadThatWouldBeLateIsSentOnceTheOverloadEnds(t *testing.T) {
+	h := newOverloadHarness(t)
+	h.ListWindows = func() []uint32 { return []uint32{0, 1, 1} }
+	h.serveAfter(roundTrip, &api.Response{Window: 1})
+	expectError(t, h.do(newGet("k")).Err, nil)
+	h.serveAfter(900*time.Millisecond, &api.Response{Window: 1})
+	h.startRead()
+	h.start(newGet("stale"), 2400*time.Millisecond)
+	late := h.start(newGet("late"), 2400*time.Millisecond)
+	h.Advance(1900 * time.Millisecond)
+	expectEqual(t, "GET count", len(h.GetSent(api.Operation_OPERATION_GET)), 3)
+	h.serveAfter(roundTrip, &api.Response{})
+	h.startRead()
+	expectError(t, h.wait(late).Err, nil)
+}

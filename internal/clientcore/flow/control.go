@@ -208,7 +208,7 @@ type node struct {
 	windows [api.RequestClassCount]window
 	pause   pause
 	held    [api.RequestClassCount]scheduler.Heap[*Entry]
-	// late holds the calls whose answers would come after their deadlines, in case their window ends. The newest is first.
+	// late holds the calls whose answers would come after their deadlines, in case the overload ends. The newest is first.
 	late scheduler.Heap[*Entry]
 	// prefersNewReads is set from the first read that is moved to the background, until calls have no window.
 	prefersNewReads bool

@@ -152,14 +152,17 @@ func (c *Control) releaseHeldCalls(p *node) {
 			call.admit()
 		}
 	}
-	for len(p.late) > 0 {
-		call := p.late[0].Item.Value
-		if w := &p.windows[call.class]; w.size != 0 || !p.hasRoom(call.class, now) || call.isTooLate(w.latency, now) {
-			break
-		}
-		call.admit()
+	for len(p.late) > 0 && p.maySendLate(p.late[0].Item.Value, now) {
+		p.late[0].Item.Value.admit()
 	}
 	c.scheduleRelease(p, now)
+}
+
+// maySendLate reports whether call may leave p.late. In an idle class, only a further answer can show a lower latency.
+func (p *node) maySendLate(call *Entry, now time.Duration) bool {
+	w := &p.windows[call.class]
+	return p.windows[classCall].size == 0 && p.hasRoom(call.class, now) &&
+		(!call.isTooLate(w.latency, now) || w.activeCount == 0 && !call.isWrite)
 }
 
 func (e *Entry) admit() {
