@@ -30,7 +30,7 @@ import java.util.regex.Pattern;
  * No write applies twice, or overwrites a write that this client has started after its future had completed.
  */
 public final class Client implements AutoCloseable {
-    private static final int MAX_PENDING_CALLS = 131_072;
+    static final int MAX_PENDING_CALLS = 131_072;
 
     final Engine engine;
     private final long timeout;
@@ -265,7 +265,7 @@ public final class Client implements AutoCloseable {
     }
 
     long computeDeadline() {
-        return engine.loop.now + timeout;
+        return engine.loop.clock.getTime() + timeout;
     }
 
     <T> CompletableFuture<T> send(Request request, Function<Call, T> converter) {
@@ -275,30 +275,33 @@ public final class Client implements AutoCloseable {
     /** Runs converter on the event loop, after a success or a failure with acceptedCode. */
     <T> CompletableFuture<T> send(Request request, ErrorCode acceptedCode, Function<Call, T> converter) {
         Promise<T> promise = new Promise<>(engine);
-        engine.loop.execute(() -> {
-            if (request.hasPriority || admit(promise)) {
-                startCall(request, promise, call -> {
-                    if (call.error == null || call.error.getCode() == acceptedCode) {
-                        promise.succeed(converter.apply(call));
-                    } else {
-                        promise.fail(call.error);
-                    }
-                });
-            }
-        });
+        if (admit(promise, request.hasPriority)) {
+            startCall(request, promise, call -> {
+                if (call.error == null || call.error.getCode() == acceptedCode) {
+                    promise.succeed(converter.apply(call));
+                } else {
+                    promise.fail(call.error);
+                }
+            });
+        }
         return promise;
     }
 
+    /** Passes request to the event loop, where handler runs. */
     void startCall(Request request, Promise<?> promise, Consumer<Call> handler) {
         Call call = new Call(request, computeDeadline(), handler);
-        promise.abortHandler = cause -> engine.cancel(call, cause);
-        engine.start(call);
+        engine.loop.execute(() -> {
+            promise.abortHandler = cause -> engine.cancel(call, cause);
+            engine.start(call);
+        });
     }
 
-    private boolean admit(Promise<?> promise) {
-        boolean hasRoom = engine.getCallCount() < MAX_PENDING_CALLS;
+    /** Fails promise if the client has too many operations. Renewals with a value may exceed the limit by a quarter. */
+    private boolean admit(Promise<?> promise, boolean hasPriority) {
+        long pendingCount = engine.countPendingCalls();
+        boolean hasRoom = pendingCount < MAX_PENDING_CALLS + (hasPriority ? MAX_PENDING_CALLS / 4 : 0);
         if (!hasRoom) {
-            promise.fail(new EpochKvException(ErrorCode.TOO_MANY_REQUESTS, "the client has " + engine.getCallCount() + " pending operations"));
+            promise.obtrudeException(new EpochKvException(ErrorCode.TOO_MANY_REQUESTS, "the client has " + pendingCount + " pending operations"));
         }
         return hasRoom;
     }
@@ -312,12 +315,12 @@ public final class Client implements AutoCloseable {
         Promise<T> promise = new Promise<>(engine);
         Acquisition acquisition = new Acquisition(this, kind, key, options,
                 lease -> promise.succeed(wrapper.apply(lease), lease::release), promise::fail);
-        engine.loop.execute(() -> {
-            if (admit(promise)) {
+        if (admit(promise, false)) {
+            engine.loop.execute(() -> {
                 promise.abortHandler = acquisition::cancel;
                 acquisition.start(token, maxWait);
-            }
-        });
+            });
+        }
         return promise;
     }
 }

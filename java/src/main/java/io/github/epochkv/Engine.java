@@ -49,8 +49,9 @@ final class Engine implements Pool.Listener {
         scanTimer = loop.createTimer(this::scanCalls);
     }
 
-    int getCallCount() {
-        return calls.size();
+    /** Any thread may call it, and gets a recent number. */
+    long countPendingCalls() {
+        return calls.size() + loop.countQueuedTasks();
     }
 
     /** Begins call. Its handler runs once, possibly before this returns. */
@@ -433,7 +434,7 @@ final class Engine implements Pool.Listener {
     }
 
     private void failByTimeout(Call call) {
-        fail(call, ErrorCode.UNAVAILABLE, "no outcome within " + (call.deadline - call.startedAt) / Clock.MILLISECOND + " ms");
+        fail(call, ErrorCode.UNAVAILABLE, "the timeout has passed");
     }
 
     private void fail(Call call, ErrorCode code, String message) {

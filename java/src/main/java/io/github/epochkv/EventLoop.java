@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** The thread that owns a client's sockets and state. It never blocks, and runs no code of the program. */
@@ -21,8 +22,8 @@ final class EventLoop {
 
     /** The selector's timeout omits a suspend, so the loop reads its own clock at least this often. */
     private static final long MAX_SLEEP = 100 * Clock.MILLISECOND;
-    /** Bounds the time for which new operations keep the loop from its sockets and timers. */
-    private static final int MAX_TASKS_PER_TURN = 4096;
+    /** A turn starts fewer operations than it can read responses, or a saturated client would only send. */
+    private static final int MAX_TASKS_PER_TURN = 512;
 
     final Clock clock;
     /** The time at the start of the current step. It is never ahead of the clock. */
@@ -34,6 +35,8 @@ final class EventLoop {
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final TreeSet<Timer> timers = new TreeSet<>();
     private final AtomicBoolean isSleeping = new AtomicBoolean();
+    private final LongAdder submittedCount = new LongAdder();
+    private volatile long startedCount;
     private Consumer<Throwable> failureHandler;
     private long timerCount;
     private boolean isStopping;
@@ -127,12 +130,18 @@ final class EventLoop {
 
     /** Runs task on the loop, after the earlier ones. Any thread may call it. Once the loop has stopped, the caller runs it. */
     void execute(Runnable task) {
+        submittedCount.increment();
         tasks.add(task);
         if (hasStopped) {
             drainTasks();
         } else if (isSleeping.get() && isSleeping.getAndSet(false)) {
             selector.wakeup();
         }
+    }
+
+    /** Returns about the number of tasks that wait for the loop. Any thread may call it. */
+    long countQueuedTasks() {
+        return hasStopped ? 0 : submittedCount.sum() - startedCount;
     }
 
     void stop() {
@@ -167,9 +176,11 @@ final class EventLoop {
             isSleeping.set(false);
         }
         now = clock.getTime();
-        for (int count = 0; count < MAX_TASKS_PER_TURN && !tasks.isEmpty(); count++) {
+        int taskCount = 0;
+        for (; taskCount < MAX_TASKS_PER_TURN && !tasks.isEmpty(); taskCount++) {
             tasks.remove().run();
         }
+        startedCount += taskCount;
         while (!timers.isEmpty() && timers.first().time <= now) {
             Timer timer = timers.first();
             timer.set(Clock.NEVER);

@@ -240,7 +240,7 @@ public final class Lease implements AutoCloseable {
         isGivenUp.set(true);
         recordEnd(createError(ErrorCode.LEASE_RELEASED));
         Promise<Void> promise = new Promise<>(engine);
-        engine.loop.execute(() -> client.startCall(request, promise, call -> {
+        client.startCall(request, promise, call -> {
             if (call.error == null) {
                 promise.succeed(null);
             } else {
@@ -249,7 +249,7 @@ public final class Lease implements AutoCloseable {
             if (!call.hasOutcome()) {
                 engine.leases.giveBackLater(key, clusterId, token, 0, options);
             }
-        }));
+        });
         return promise;
     }
 

@@ -20,6 +20,7 @@ final class TcpLink extends Link {
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
     private static final long GREETING_TIMEOUT = 15 * Clock.SECOND;
     private static final int INPUT_BYTES = 64 << 10;
+    private static final int MAX_READS_PER_TURN = 32;
     private static final int OUTPUT_BYTES = 4 << 10;
     private static final int CONGESTION_BYTES = 512 << 10;
 
@@ -141,17 +142,20 @@ final class TcpLink extends Link {
             flush.request();
         }
         try {
-            if (key.isReadable()) {
-                readInput();
+            boolean hasMore = key.isReadable();
+            for (int count = 0; hasMore && count < MAX_READS_PER_TURN; count++) {
+                hasMore = readInput();
             }
         } catch (IOException e) {
             failWith(e);
         }
     }
 
-    private void readInput() throws IOException {
+    /** Reads once, and reports whether that has brought so much that the socket probably has more. */
+    private boolean readInput() throws IOException {
         ByteBuffer buffer = input;
-        if ((tls == null ? socket.read(buffer) : tls.read(buffer)) < 0) {
+        int byteCount = tls == null ? socket.read(buffer) : tls.read(buffer);
+        if (byteCount < 0) {
             throw new EOFException("the node has closed the connection");
         }
         if (isOpening()) {
@@ -163,7 +167,7 @@ final class TcpLink extends Link {
             receive(readFrame(buffer));
         }
         if (input != buffer) {
-            return; // A response has closed the link.
+            return false; // A response has closed the link.
         }
         int pendingBytes = buffer.remaining() < Integer.BYTES ? Integer.BYTES : Integer.BYTES + buffer.getInt(buffer.position());
         int capacity = Math.max(pendingBytes + TlsStream.BUFFER_BYTES, INPUT_BYTES);
@@ -174,6 +178,7 @@ final class TcpLink extends Link {
         } else {
             buffer.compact();
         }
+        return byteCount >= TlsStream.BUFFER_BYTES / 2;
     }
 
     private void writeOutput() {

@@ -158,6 +158,19 @@ class KeyOperationsTest extends ClusterTestBase {
     }
 
     @Test
+    void backlogIsBoundedAndItsTimeoutsCountFromTheCall() {
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        client.engine.loop.execute(resumption::join);
+        Client expiring = client.withTimeout(Duration.ofNanos(1));
+        List<CompletableFuture<Long>> backlog = IntStream.range(1, Client.MAX_PENDING_CALLS).mapToObj(index -> expiring.put(key, "x")).toList();
+        assertFails(ErrorCode.TOO_MANY_REQUESTS, client.get(key));
+        assertFails(ErrorCode.TOO_MANY_REQUESTS, client.lock(key));
+        resumption.complete(null);
+        assertFails(ErrorCode.UNAVAILABLE, backlog.get(backlog.size() - 1));
+        assertTrue(client.get(key).join().isEmpty());
+    }
+
+    @Test
     void unknownWriteIsResolved() throws Exception {
         client.put(key, "old").join();
         cluster.signalNodes("STOP");
