@@ -30,16 +30,18 @@ func TestGCPercentFollowsLiveHeap(t *testing.T) {
 
 func TestChooseGCPercent(t *testing.T) {
 	for _, test := range []struct {
-		name                  string
-		liveMiB, scannableMiB uint64
-		expectedPercent       int
+		name                             string
+		liveMiB, growthMiB, scannableMiB uint64
+		expectedPercent                  int
 	}{
-		{"small heap", 20, 10, 200},
-		{"large heap without pointers", 1000, 10, 10},
-		{"many connections", 600, 46, 40},
-		{"only pointers", 600, 600, 100},
+		{"small heap", 20, 20, 10, 200},
+		{"large heap without pointers", 1000, 0, 10, 10},
+		{"growing heap", 400, 30, 10, 30},
+		{"large growing heap", 1000, 200, 10, 19},
+		{"many connections", 600, 0, 46, 40},
+		{"only pointers", 600, 0, 600, 100},
 	} {
-		if percent := chooseGCPercent(test.liveMiB<<20, test.scannableMiB<<20); percent != test.expectedPercent {
+		if percent := chooseGCPercent(test.liveMiB<<20, test.growthMiB<<20, test.scannableMiB<<20); percent != test.expectedPercent {
 			t.Errorf("%s: %d percent, expected %d", test.name, percent, test.expectedPercent)
 		}
 	}
