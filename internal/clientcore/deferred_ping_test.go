@@ -83,3 +83,17 @@ func TestRequestIsLostSoonAfterALongRequestDelay(t *testing.T) {
 		expectEqual(t, fmt.Sprint("lost after ", test.age), owner.IsLost(dueAt), test.isLost)
 	}
 }
+
+func TestRenewalFollowsAFailoverWithinThreeSecondsAfterAWindow(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	holder := h.holdLease(testTTL)
+	h.answerPing("a", &api.Response{Windows: []uint32{4, 4, 4}})
+	h.Silent["a"] = true
+	h.SetRoute(1, 2, "b", "c", "a")
+	sentCount, deadline := len(h.Sent), holder.lease.Deadline()
+	h.RunUntil("a renewal", func() bool { return len(h.Sent) > sentCount })
+	h.Advance(2500 * time.Millisecond)
+	if holder.lease.Deadline() == deadline {
+		t.Error("the renewal has not succeeded after 2.5s, expected a success")
+	}
+}
