@@ -142,6 +142,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Overload of the servers' CPUs](cpu-overload.md)
 - [Pauses and batches instead of rejections](pauses.md)
 - [One scheduler and one window](scheduler.md)
+- [Why the scheduler still lost leases](overload-on-real-processes.md)
 - [Recovery after a flood](flood-recovery.md)
 - [The backlog of a gRPC flood](grpc-flood-backlog.md)
 - [The gateway on the node's scheduler](gateway-scheduler.md)

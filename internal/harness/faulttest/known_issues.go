@@ -21,6 +21,7 @@ type knownIssue struct{ short, full symptoms }
 
 const (
 	overloadSymptoms = symptomLeaseLoss | symptomSlowService
+	delaySymptoms    = symptomSlowService | symptomNewEpoch
 	floodSymptoms    = overloadSymptoms | symptomNewEpoch
 )
 
@@ -33,15 +34,15 @@ var knownIssues = map[string]knownIssue{
 	"load-curve":            {floodSymptoms, floodSymptoms},
 	"node-return":           {symptomSlowService, symptomSlowService},
 	"reconnect-storm-fleet": {full: overloadSymptoms | symptomGeneratorLag},
-	"zone-loss":             {floodSymptoms, floodSymptoms},
-	"zone-loss-permanent":   {floodSymptoms, floodSymptoms},
-	"zone-gray-slow":        {floodSymptoms, floodSymptoms},
-	"zone-gray-lossy":       {floodSymptoms, floodSymptoms},
-	"zone-gray-cut":         {floodSymptoms, floodSymptoms},
-	"zone-gray-paused":      {floodSymptoms, floodSymptoms},
-	"zone-restart":          {floodSymptoms, floodSymptoms},
-	"fleet-reconnect":       {floodSymptoms, floodSymptoms},
-	"fleet-cold-start":      {floodSymptoms, floodSymptoms},
+	"zone-loss":             {delaySymptoms, delaySymptoms},
+	"zone-loss-permanent":   {delaySymptoms, delaySymptoms},
+	"zone-gray-slow":        {delaySymptoms, delaySymptoms},
+	"zone-gray-lossy":       {delaySymptoms, delaySymptoms},
+	"zone-gray-cut":         {delaySymptoms, delaySymptoms},
+	"zone-gray-paused":      {delaySymptoms, delaySymptoms},
+	"zone-restart":          {delaySymptoms, delaySymptoms},
+	"fleet-reconnect":       {delaySymptoms, delaySymptoms},
+	"fleet-cold-start":      {delaySymptoms, floodSymptoms},
 	"fleet-without-udp":     {floodSymptoms, floodSymptoms},
 	"fleet-udp-block":       {floodSymptoms, floodSymptoms},
 	"slow-node":             {full: symptomSlowService},
