@@ -113,7 +113,7 @@ A model that wrote neither change read the authors' lists of changed tests. It c
 
 | Test | Change | Outcome |
 |---|---|---|
-| `TestOverloadByRenewalsLosesNoLease` | The longest renewal may take half of the TTL, not 2 s | Weaker in that figure, which came from the deleted rule that failed a waiting renewal early. The check that no lease expires is unchanged, and runs twice as long. |
-| `TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner` | Its window is left over from an overload that has ended | Weaker, and open: with a lasting window of 4 and 15 of 16 partitions stalled, its author saw a wait of 3.9 s for a limit of 3 s. No test covers that. |
+| `TestOverloadByRenewalsLosesNoLease` | The longest renewal may take half of the TTL, not 2 s | Weaker in that figure, which came from the deleted rule that failed a waiting renewal early. The check that no lease expires is unchanged, and runs twice as long. Its author has since added a limit of 5.1 s during the overload: a third of the calls can end only when the next one replaces them. |
+| `TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner` | Its window is left over from an overload that has ended | Weaker, and open: with a lasting window of 4 and 15 of 16 partitions stalled, its author saw a wait of 3.9 s for a limit of 3 s. Its author has since made an overloaded node redirect such requests at once, and added that case with a lasting window of 4, for the same limit. |
 | Tests of pauses, shedding, connection priority, and datagram sessions within a connection | Deleted with those mechanisms | Right, as far as the lists show: each behavior that remains has a named successor. |
 | `TestQueuedDatagramRequestsAreBoundedAcrossTimeouts` | Deleted | Open: the dispatcher is said to bound queued datagrams, but no test measures their memory while a node stalls. |

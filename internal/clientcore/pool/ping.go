@@ -77,7 +77,8 @@ func (p *Pool) Monitor(peer *Peer, dueAt, renewalDeadline time.Duration) (nextAt
 		return scheduler.NoDeadline
 	}
 	delay := p.getOverdueDelay(peer) + min(p.GetExpectedDelay(peer), maxPingDeferral)
-	if peer.IsBusy() {
+	// A light client's last window can be from a short stall long ago, so it does not defer a renewal's first ping.
+	if peer.IsBusy() && (renewalDeadline == 0 || peer.pingedAt > dueAt) {
 		delay = max(delay, busyPingInterval, min(2*peer.requestDelay, 4*busyPingInterval))
 	}
 	since := max(dueAt, peer.pingedAt)

@@ -26,9 +26,9 @@ const (
 )
 
 var knownIssues = map[string]knownIssue{
-	"cpu-starvation":        {overloadSymptoms, overloadSymptoms},
-	"renewal-overload":      {overloadSymptoms, overloadSymptoms},
-	"read-flood":            {floodSymptoms, floodSymptoms},
+	"cpu-starvation":        {full: overloadSymptoms},
+	"renewal-overload":      {full: overloadSymptoms},
+	"read-flood":            {full: floodSymptoms},
 	"read-flood-grpc":       {floodSymptoms, floodSymptoms},
 	"read-flood-http":       {floodSymptoms, floodSymptoms},
 	"load-curve":            {floodSymptoms, floodSymptoms},
