@@ -159,6 +159,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Yardsticks for a wide cluster and for failures at peak load](peak-scenarios.md)
 - [Checks for overload of the CPU and the network](overload-checks.md)
 - [Faults against the scheduler, pings, heartbeats and streams](breaking-the-new-mechanisms.md)
+- [Faults against joins, snapshots, large reads and accepted losses](breaking-joins-and-sessions.md)
 - [Tests that had been relaxed](relaxed-tests.md)
 - [The independent audit](independent-audit.md)
 - [An independent test of revocations, lease delays and containment](lease-mechanisms-test.md)
