@@ -41,6 +41,17 @@ The simulator charges 2.5 times the first two, and 300 µs for a joined connecti
 | **Joined connections** (3 and 2 seeds) | 0 | 0 | 12.1 to 13.0; 14.0 and 14.7 |
 | The same, with a probe after 25 to 38% of the timeout instead of 33 to 50% (2 seeds) | | 0 | 12.9 and 13.8 |
 
+On real processes we ran only the short form, at 14,000 ops/s with 1,076 workers, and with one core for the generators instead of two. The versions alternated. The generators' core was full and the steal time was 13 to 38%, so no run is valid.
+
+| | Resumption with paced dials | Joined connections |
+|---|---|---|
+| `fleet-udp-block`: lost leases of 16,140 | 10,986; 10,536; 10,079 | 0; 0; 0 |
+| Its failed calls | 6,116; 5,053; 4,328 | 0; 0; 0 |
+| Its longest renewal, s | 17.3 to 18.1 | 10.1 to 10.2 |
+| `fleet-without-udp`: lost leases; longest renewal, s | 0; 11.5 | 0; 1.6, and 0; 6.1. The first run ended below the rate. |
+
+At 20,000 ops/s and 40% of steal time, joined connections lost 18,462 of 23,070 leases in one run. We did not check that TCP sustains that rate there.
+
 **The margin is thin.** Up to 62% of a call's timeout passes before the client concludes that UDP is blocked. We kept that: with the earlier probe, nearly every client would dial in a cut of 5 s, which is far more common.
 The clients made about 1,500 dials where their owners needed about 1,150; we infer that the rest were searches for routes.
 
