@@ -168,7 +168,8 @@ func (c *Control) RecordAttempt(entry *Entry, target *pool.Peer, now time.Durati
 	if entry.hasCredit {
 		entry.attemptNumber = entry.owner.windows[entry.class].addAttempt()
 	}
-	if entry.hasCredit && entry.class != classRenewal {
+	// The response to an exempt call ends no pause, so its attempt must start none.
+	if entry.hasCredit && entry.class != classRenewal && !entry.isExempt {
 		entry.owner.pause.addAttempt(now)
 	}
 	c.recordPayload(entry.owner, target, entry.request)
