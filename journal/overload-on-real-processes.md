@@ -63,7 +63,7 @@ These are all runs from the first fixes on, over several builds. The host's shar
 | Real processes | Short form | Full form |
 |---|---|---|
 | `cpu-starvation` | 2 of 3. One lost 1,757 of 8,615 leases (49%). | 1 of 1 |
-| `renewal-overload` | 3 of 3 | 0 of 1: none of 82,000 leases was lost, but the generator lagged by 529 ms. |
+| `renewal-overload` | 3 of 3 | 0 of 1: none of 82,000 leases was lost, but the generator lagged by 529 ms. Another was stopped in its trials, whose median was 170 ms at 390 renewals a second. |
 | `read-flood` | 2 of 2 | 0 of 3, and the generator lagged in each. One collapsed and lost 556 leases (about 60%). The others lost none and recovered, with a renewal p99 of up to 1.8 s (42%) and 1.2 s (12%). |
 
 These have TLS, and a flood of 20 s at four times a fixed rate. They preceded the bound on a new client's first burst, which the first of them prompted. The flood's generator lagged by seconds in each. No history had a wrong answer.
@@ -76,7 +76,8 @@ These have TLS, and a flood of 20 s at four times a fixed rate. They preceded th
 
 | Simulator | Passed | The others |
 |---|---|---|
-| `TestNoCallOfABusyClusterFailsInFailoversDuringADrain` | 90 of 94 | 7 to 1,321 reads failed, while three nodes owned every partition for 10 s. |
+| `TestNoCallOfABusyClusterFailsInARepair`, the last build | 194 of 200, against 187 before | 40 to 585 reads failed. They were not traced. In an earlier seed, they waited in the background class of a node that stayed nearly busy. |
+| `TestNoCallOfABusyClusterFailsInFailoversDuringADrain` | 90 of the first 94 | 7 to 1,321 reads failed, while three nodes owned every partition for 10 s. |
 | `TestServiceResumesAfterRandomFaultsUnderUnrestrictedLoad` | 5,039 of 5,040 | A backlog behind a replication window of one entry |
 | `read-flood` | 17 of 18 | p99 afterwards was 2.1 times its earlier value. |
 | `TestBusyFullSizeClusterRecoversFromAClientOutage` | 0 of 10 | [As before](scheduler.md#the-full-size-client-outage). `TestPeakFleetReconnect` on 48 nodes takes 70 s, and failed 2,974 reads, so it cannot replace it yet. |

@@ -49,3 +49,13 @@ func TestBackgroundWorkTakesTheSpareTime(t *testing.T) {
 		t.Errorf("the work took %v of a second with 500 ms to spare, expected 300 to 500 ms", total)
 	}
 }
+
+func TestWorkThatFollowsTheClockSlowsDownOnlyInAnOverload(t *testing.T) {
+	var share BackgroundShare
+	for index, expected := range []time.Duration{time.Second, 16 * time.Second, time.Second} {
+		isOverloaded := index == 1
+		if share.Advance(time.Duration(index)*time.Second, isOverloaded); share.Stretch(time.Second) != expected {
+			t.Errorf("overloaded %t: 1 s takes %v, expected %v", isOverloaded, share.Stretch(time.Second), expected)
+		}
+	}
+}

@@ -64,3 +64,12 @@ func TestRenewalsOfLightConnectionsWaitForCommitsUpToALimit(t *testing.T) {
 		}
 	}
 }
+
+func TestRejectedRenewalPausesOnlyIfLightConnectionsAreRejected(t *testing.T) {
+	for delay, expected := range map[time.Duration]time.Duration{time.Second: 0, maxRenewalCommitDelay: 2500 * time.Millisecond} {
+		var w WriteBudget
+		if w.adjust(0, delay, minWindowBytes); w.GetRenewalPause() != expected {
+			t.Errorf("commits take %v: the pause is %v, expected %v", delay, w.GetRenewalPause(), expected)
+		}
+	}
+}
