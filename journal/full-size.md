@@ -4,7 +4,7 @@
 
 On 48 machines release 0.1.0 had a read p99 of about 120 ms at 520,000 ops/s, and no room above that rate. The aims were half its median, a third of its p99,
 and twice its rate within 150 ms. [Reads at replicas](hot-keys.md), [datagrams](datagram-path.md) and [shared peer connections](peer-packets.md) had each been
-measured on 3 to 15 machines. This is their first run together at full size, at `2b891ab`, with datagrams on. [docs/reference/scale.md](../docs/reference/scale.md#48-nodes) has the set-up.
+measured on 3 to 15 machines. This is their first run together at full size, at `2b891ab`, with datagrams on. It had 48 storage machines in 8 racks and 48 generators, all with 4 cores, 512 partitions, 40,000 workers, 400 schedulers and no TLS.
 
 ## Steady load
 

@@ -93,6 +93,45 @@ the latency, so callers that wait for their answers are never held. Twelve nodes
 It saves 7 to 26% of the received packets, and hardly any sent ones, because four values fill a response. The latencies follow the worst machine, and show nothing about the hold.
 In the last row one survivor had 55% steal time and kept its partitions; 139,000 reads timed out. Neither zone's loss ended a lease.
 
+At full size the gain was plain. These are consecutive runs at 1,690,000 ops/s on the same nodes, one each, with the median generator's latencies:
+
+| | Packets for each node: in, out | Echo, p50 / p99 ms | Renewals | Reads |
+|---|---|---|---|---|
+| With | 23,600; 27,700 | 23 / 70 | 53 / 215 | 62 / 262 |
+| Without | 30,100; 28,400 | 29 / 108 | 68 / 402 | 69 / 606 |
+
+## Where the time goes after those changes
+
+`fe436fd8` on new machines of the same kind, with 13% steal time on the mean node and 45% on the worst. It has the hold, the relief of saturated nodes, renewals that wait instead of being rejected,
+a faster catch-up, and one pool of threads. **They arrived together, so only the hold has a gain of its own here.** The simulator has the others'. Each figure is from one run, and the limits are those above.
+
+| | Steady, 1,690,000 ops/s | A zone is lost, at 1,690,000 | The same at 790,000 | All clients return after 5 s, at 1,690,000 |
+|---|---|---|---|---|
+| Took | 1,679,000 ops/s. The median generator: renewals 53 / 215 ms, reads 62 / 262 ms | The full rate after 3 s. The median generator's renewal p99 was under 1 s after 12 s. | Its renewal p99 was about 1 s after 10 s | The backlog ended after 14 s |
+| The limit | Two echoes: 45 / 140 ms | 0.5 s | 0.5 s | 1.3 s |
+| Half, 90% and all were done | Read p50 by generator: 62, 135, 6,500 ms | Partitions that serve again: 1.3, 1.4, 1.6 s | The same: 0.8, 1.1, 2.0 s | Generators with both medians under 400 ms: 5, 13, over 20 s |
+| Leases lost | 1,262: 1,250 of them on one generator that stalled | **0**, also in the return | **1**, and none in the return | **1,304**, on all generators |
+| Leases lost in that run's cold start | Included above | 12 | 2 | |
+| Failed calls | 839,000, nearly all on five generators | 129,000, then 737,000 in the return; 1,000 and 2,100 on the median generator | 54,000, then 221 | 1.8 million; 3,400 on the median generator |
+| Why the last were last | Five generators lagged by 2 to 20 s | Those generators, and the joins with new owners | | 6.5 million reads of the backlog share the tunnels with the renewals |
+
+The run at 790,000 recorded its history: 98.7 million operations, of which 74% were linearized, with every final read and no violation. The others checked each answer.
+The four clusters of this entry took 320 core-hours.
+
+A node's cores in the steady run: the tunnel 29%, other kernel work 5%, the store 26%, steal time 13%, waiting for the disk 2%, idle 26%.
+A read's mean of 74 ms, on the 71 generators whose lag p99 was under 50 ms: lag and queue 2, the hold 6, the client's hops and the packet's other reads 25, the node's input 5, the confirmation 34, the response 1.
+
+The brief's load, 520,000 ops/s from 40,000 workers, had reads of 20 / 137 ms beside an echo of 5.7 / 26, with no failed call. Its p99 is 2.6 times two echoes, and the target is 1.5.
+
+## What stands in the way
+
+- **The steady latency is the network's.** The median read takes 1.4 times two echoes, and its p99 1.9 times. The tunnel takes more of a node than the store does.
+- **Responses need most of the packets now,** 28,000 to 45,000 a second. Four values fill 1,400 bytes, so holding reads for longer cannot lower that.
+- **A reconnection at the full rate still ends leases,** and more than before these changes: 1,304 against 40. That run came 40 s after a zone's return, and its generators lagged more.
+  In its first 8 s the nodes sent 40,000 to 45,000 packets a second, which is their limit, and one renewal in a hundred waited 7 s beyond the cut's end. A node orders its requests, but the queue is in the
+  network, where a stale read equals a renewal. The nodes' own queues are then short, so no window closes. The pause that a node can ask for did not prevent this.
+- **The generators are the largest source of failures.** They have the same slow machines, and no way to move their work. A valid run needs machines without steal time.
+
 ## What we had wrong
 
 - **"Twelve nodes at a quarter of the load show the packet limit."** They do only with the full number of schedulers, and they rarely include a very slow machine.
