@@ -16,6 +16,11 @@ func TestNodeKeepsFilesThatItHasNotCreated(t *testing.T) {
 	}
 	c.restart("n1")
 	c.waitUntilReady("n1")
+	// The node removes files in the background, and can be ready before that.
+	waitUntil(t, "the removal of the unused snapshot", func() bool {
+		_, err := os.Stat(filepath.Join(directory, "snapshot-16-1-1"))
+		return err != nil
+	})
 	for name, expected := range isKept {
 		if _, err := os.Stat(filepath.Join(directory, name)); (err == nil) != expected {
 			t.Errorf("%s: error %v, expected that it exists: %v", name, err, expected)
