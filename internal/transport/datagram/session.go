@@ -106,34 +106,26 @@ func (s *session) open(packet []byte, clearBytes int) (payload []byte, isValid b
 // clientSession is a client's side of a session.
 type clientSession struct {
 	session
-	ticket *heldTicket
-	// partial is the start of a response that goes on in the packet after partialSequence.
-	partial         []byte
-	partialSequence uint32
+	ticket     *heldTicket
+	reassembly reassembly
 }
 
 func (s *clientSession) needsNewKey() bool {
 	return max(s.sent[laneRenewals], s.sent[laneCalls], s.windows[0].highest) >= rekeySequence
 }
 
-// openResponses returns the frames that packet has or completes. A response whose packets arrive out of order is lost.
+// openResponses returns the frames that packet has or completes.
 func (s *clientSession) openResponses(packet []byte) (frames []byte, isValid bool) {
 	payload, isValid := s.open(packet, headerBytes)
 	if !isValid {
 		return nil, false
 	}
-	sequence, isContinuation := binary.BigEndian.Uint32(packet[sequenceOffset:]), kind(packet[0]) == kindContinuation
-	if isContinuation {
-		if s.partial == nil || sequence != s.partialSequence+1 || len(s.partial) > maxResponseBytes {
-			return nil, true
+	sequence, isStart := binary.BigEndian.Uint32(packet[sequenceOffset:]), kind(packet[0]) == kindResponses
+	s.reassembly.dropOldFragments(s.windows[0].highest)
+	if isStart {
+		if end := measureFrames(payload); end > 0 {
+			return payload[:end], true
 		}
-		payload, s.partial = append(s.partial, payload...), nil
 	}
-	if end := measureFrames(payload); end > 0 {
-		return payload[:end], true
-	}
-	if s.partial, s.partialSequence = payload, sequence; !isContinuation {
-		s.partial = slices.Clone(payload)
-	}
-	return nil, true
+	return s.reassembly.addFragment(fragment{sequence, isStart, slices.Clone(payload)}), true
 }
