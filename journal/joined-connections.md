@@ -40,8 +40,17 @@ The simulator charges 2.5 times the first two, and 300 µs for a joined connecti
 | Resumption with paced dials (4 seeds) | 0 of 1,935 | 8 to 26 of 2,850 | Up to 14.5 |
 | **Joined connections** (3 and 2 seeds) | 0 | 0 | 12.1 to 13.0; 14.0 and 14.7 |
 | The same, with a probe after 25 to 38% of the timeout instead of 33 to 50% (2 seeds) | | 0 | 12.9 and 13.8 |
+| After 33 to 40%, on a later commit (2 seeds each) | 0 | 0 | 11.8 and 11.9; 15.0 and 15.3 |
+| That, and half the wait before the join | 0 | 0 | 12.6 and 12.7; 14.0 and 14.5 |
 
-On real processes we ran only the short form, at 14,000 ops/s with 1,076 workers, and with one core for the generators instead of two. The versions alternated. The generators' core was full and the steal time was 13 to 38%, so no run is valid.
+The full form ran once each at 87,300 ops/s on a 32-core machine, at `dd868b1b`. Neither run was valid.
+
+| | Invalid because of | Lost leases of 100,725 | Failed calls | Longest renewal |
+|---|---|---|---|---|
+| `fleet-udp-block` | Steal 7.3%, generators at 97% | **5**, where 5,513 were lost before | 164,114 | 15.0 s |
+| `fleet-without-udp` | Steal 1.9% | 0 | 0 | 111 ms |
+
+The short form ran at 14,000 ops/s with 1,076 workers, and with one core for the generators instead of two. The versions alternated. The generators' core was full and the steal time was 13 to 38%, so no run is valid.
 
 | | Resumption with paced dials | Joined connections |
 |---|---|---|
@@ -52,7 +61,7 @@ On real processes we ran only the short form, at 14,000 ops/s with 1,076 workers
 
 At 20,000 ops/s and 40% of steal time, joined connections lost 18,462 of 23,070 leases in one run. We did not check that TCP sustains that rate there.
 
-**The margin is thin.** Up to 62% of a call's timeout passes before the client concludes that UDP is blocked. We kept that: with the earlier probe, nearly every client would dial in a cut of 5 s, which is far more common.
+**The margin is thin.** Up to 62% of a call's timeout passes before the client concludes that UDP is blocked. We kept that: with the earlier probe, nearly every client would dial in a cut of 5 s, which is far more common. A narrower range only concentrates the dials.
 The clients made about 1,500 dials where their owners needed about 1,150; we infer that the rest were searches for routes.
 
 ## Single connections
@@ -77,8 +86,16 @@ So fewer dials alone gained nothing there. On real processes, six nodes shared t
 [Lengthening the timeouts by the timers' lag](joined-connections/timer-lag.patch) gained nothing (1,824 to 1,957 lost). We infer that Go runs a timer's goroutine ahead of those that wait for sockets, so that the timers are not late.
 A `Poller` reads its sockets before it runs timers, but does not see dials.
 
-## The cost of a full handshake
+## The cost of a new worker
 
+One valid run each of `bench/run --wide --worker-cost 10000`, at `dd868b1b`, beside [0.3.0's](peak-scenarios.md#the-cost-of-a-worker):
+
+| Nodes | Server CPU time, ms | 0.3.0 | A node's memory, KiB | 0.3.0 |
+|---|---|---|---|---|
+| 12 | 3.04 | 11.8 | 2.2 | 21.3 |
+| 48, on 12 cores | 7.21 | 20.2 | 1.7 | 9.1 |
+
+**The CPU time is 0.26 times that of 0.3.0, and misses its target of 0.2.** We changed nothing for it. The memory is within its 4 KiB.
 In a profile of a node that only accepts connections, `crypto/tls` had 54% of the samples:
 
 | Part | Share of the samples, % | Could it go? |
@@ -88,8 +105,13 @@ In a profile of a node that only accepts connections, `crypto/tls` had 54% of th
 | Parsing and verifying the client's chain | 8.6 | Only with a cache, and only for a fleet that shares a certificate. It would replace the standard library's verification by our own. |
 | The two signatures | 8.8 | No |
 
-Together the first three would save about 0.3 ms of a new worker's [3.3 ms](tickets.md#the-cost-of-a-worker), whose target is 2.4. Most of the rest is its 15 durable acquisitions and their probes.
+Together the first three would save about 0.3 ms of the 0.7 that the target needs. The handshake is about 0.8 ms, and we infer that most of the rest is the worker's 15 durable acquisitions and their probes.
 A first attempt needs its probe: without a seen version, a delayed copy could apply after its outcome has been dropped.
+
+## Reordered responses
+
+A response that spans packets was dropped unless they arrived in order, and its retry took UDP again. In the simulator with 240 nodes, five of six pages of routes were lost that way, and reads waited for seconds.
+The client now keeps fragments until 128 later packets have arrived.
 
 ## Memory of queued packets
 
