@@ -20,7 +20,7 @@ That leaves a sixth for any error in the order. The profile had no single cause:
 | Work that follows the clock took a starved node's time. | 20% of the profile | Scrubbing and the clock's pace of snapshots slow down 16 times. |
 | For 3 s after the start of a starvation, clients had a window of about 3,000, or none. | 45% of the time went to reading and pings, and a round took 1 s. | An overdue attempt shrinks the window to 4, without a message. |
 | 3,000 new clients each sent their backlog after the handshake. | 45,000 reads in one node's queue, 15 for each client | The same rule, and such a client keeps its credits until it has heard a window. |
-| Their route queries were in the class of renewals, in order of arrival. With TLS, 3,600 relay probes a second took that class's 88%. | Renewals queued for 1.5 s. | Queries take turns of their own, with the weight of calls. |
+| Their route queries were in the class of renewals, in order of arrival. | Renewals queued for 1.5 s. | Queries take turns of their own, an eighth as long. |
 | When a shared read timed out, each follower in turn was sent as an ordinary call. | 3,000 reads a second from each generator, all 14.7 s old, for 15 s after the flood | The newest follower leads, in its leader's class. |
 | Background requests ran only in rounds without others, which a busy node never has. | 400 to 1,800 failed reads in a simulated repair | Each round takes 32. |
 | Reads yielded to newer ones after 5 s, although order would have served all. | The simulated drain passes in plain order. | They keep their order up to 11 s while the queue advances. |
@@ -54,6 +54,8 @@ A slow learner had deferred renewals until half of their TTL was left, which mad
 - **A window of 4 up to a delay of 2 s,** instead of 1 s, should have raised goodput. In the simulator it lost 2 leases in 1 of 18 seeds of `cpu-starvation`, because no later renewal can replace one in the node's queue.
 - **An eighth of a round for the background,** instead of a fixed amount. The rounds of a node with spare time are tiny, so it gets an eighth of the load, and not the spare time.
 - **Estimating a queue's wait from the window and the last latency.** One slow answer made it 48 s where it was 8. The progress of the queue's head is steady.
+- **Giving queries only the weight of calls.** With TLS, 3,600 relay probes a second had taken the renewals' 88% from the reads. But after an outage every renewal waits for a query:
+  `TestLeasesOfABusyClusterSurviveAShortPowerLoss`, which `-short` skips, lost 7 to 16 leases. Clients without a waiting renewal should lower their queries' class instead.
 - **New reads seemed to follow stale ones.** A test for that passed without its fix: the classes differ.
 
 ## Results

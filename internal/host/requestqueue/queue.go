@@ -23,7 +23,7 @@ const (
 	// entryBytes is about the size of an entry.
 	entryBytes = 128
 	// queryStride is the inverse of the weight of a tenant's queries, relative to its other requests of their class.
-	// In the class of renewals they so get as much time as calls.
+	// It does not apply against other classes, because a renewal can wait for a query.
 	queryStride = 8
 	// MaxCopiedBytes is the size of the largest payload that a Queue copies.
 	MaxCopiedBytes = 256 << 10
@@ -221,7 +221,7 @@ func (q *Queue[T]) Pop(now time.Duration) (request Request[T], cost int) {
 	if classIndex == api.RequestClass_REQUEST_CLASS_BACKGROUND {
 		q.backgroundCredit -= cost
 	}
-	q.virtualTime, c.virtualTime = c.virtualTime, c.virtualTime+int64(weightedCost)*strides[classIndex]
+	q.virtualTime, c.virtualTime = c.virtualTime, c.virtualTime+int64(cost)*strides[classIndex]
 	byteCount := entryBytes + removed.copiedBytes
 	q.length, c.byteCount, owner.byteCount = q.length-1, c.byteCount-byteCount, owner.byteCount-byteCount
 	if source.entries.Len() == 0 {

@@ -138,11 +138,11 @@ func TestQueriesAndRenewalsDoNotWaitForEachOthersBacklog(t *testing.T) {
 	expectShares(t, pop(t, &q, 5000), map[byte]float64{'r': 0.89, 'q': 0.11})
 }
 
-func TestQueriesLeaveCallsHalfOfTheTime(t *testing.T) {
+func TestQueriesHaveTheWeightOfRenewalsAgainstCalls(t *testing.T) {
 	var q Queue[byte]
 	push(&q, 'q', 10_000, 1, api.RequestSummary{Class: renewal, IsQuery: true})
 	push(&q, 'c', 10_000, 1, api.RequestSummary{Class: call})
-	expectShares(t, pop(t, &q, 5000), map[byte]float64{'q': 0.5, 'c': 0.5})
+	expectShares(t, pop(t, &q, 5000), map[byte]float64{'q': 0.89, 'c': 0.11})
 }
 
 func TestEachRoundTakesBackgroundRequestsAfterTheOthers(t *testing.T) {
