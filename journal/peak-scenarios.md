@@ -102,3 +102,46 @@ The last lease was renewed after 2.5 s at 13,000, 2.8 s at 14,387, 3.2 s at 15,1
 
 The short forms ran on six shared cores, on a later product than 0.3.0's. In four runs each, `zone-loss` took 37 to 86 s before its return was limited to 40 s, `fleet-reconnect` 35 to 41 s, and
 `fleet-cold-start` 27 s. They showed only expected symptoms. `fleet-reconnect` lost leases in every run.
+
+## The new mechanisms on ten shared cores
+
+`--zone-cores 1` puts a zone's four nodes on one core. The durations and limits are those of the full form. **The machine was shared, and all runs but one are invalid.**
+The same load took from 45 to 95% of the generators' cores within one run, and steal time later reached 60%. So these runs found bugs, and show no pass at the specified size.
+
+Two zones, on two cores, sustained 90,000 ops/s and not 94,679. Three sustained 135,000 and not 202,500; that search was cut short. 0.3.0 had needed twice the cores for 116,000 and 193,000.
+Each row is one run, before [the changes for a zone's return](zone-return.md) and [for stragglers](stragglers.md), except the last.
+
+| Scenario | Rate | Invalid because of | Lost leases | Failed calls | Longest renewal, s | Missed |
+|---|---|---|---|---|---|---|
+| `zone-loss` | 67,500 | | 0 | 0 | 1.6 | Nothing |
+| `zone-loss-permanent` | 67,500 | Generators, late packets, steal | 0 | 0 | 2.2 | No repair in 2 minutes, because the survivors counted as overloaded; p99 |
+| `zone-gray-slow` | 67,500 | Late packets, steal | 0 | 0 | 1.1 | p99 afterwards: 393 ms after 90 |
+| `zone-gray-lossy` | 67,500 | Late packets, steal | 0 | 0 | 2.7 | p99 afterwards: 688 ms after 115 |
+| `zone-gray-cut` | 67,500 | Late packets | 0 | 0 | 0.4 | Nothing |
+| `zone-gray-paused` | 67,500 | Late packets | 0 | 0 | 1.8 | Three failovers that never happened; see below |
+| `zone-restart` | 67,500 | Generators, late packets | 0 | 0 | 2.3 | The limit of 1 s, in one zone of three |
+| `fleet-reconnect` | 101,000 | Generators, steal | 0 | 184,318 | 10.9 | The rate was not sustained before the cut |
+| `fleet-cold-start` | 101,000 | Generators, steal, late packets | 28,555 | 2,812,980 | | Everything; the generators lagged by 24 s |
+| `fleet-cold-start` | 80,000 | Generators | 0 | 38 | | Nothing |
+
+The highest rate that passes both `zone-loss` and `fleet-reconnect` was not measured. Two full `rack-loss` runs were stopped after 5 minutes at 40 to 60% steal time, and the full `node-return` and `slow-node` did not run.
+One full `reconnect-storm-fleet` lost no lease and failed no call, with a longest wait of 2.7 s, but its generator lagged.
+
+### What they found
+
+- **A paused leader logged failovers that never happened.** On resuming, it proposed them before it heard of its successor. The leader now logs an epoch at its commit.
+- **One short stall cost a later failover 3 s.** A light client keeps a node's last window until its next response, and a window deferred the ping by 2 s and lengthened its timeout by 1 s.
+  An overdue renewal's first ping is now exempt. With 30 to 50% steal time, the short `zone-loss` had renewals of 3.1, 1.8 and 2.9 s, and the short `fleet-reconnect` ended after 3.4 to 5.1 s in five of five runs.
+  Afterwards, with 10 to 14%, they had 2.2 s, and 3.1, 1.5, 1.2, 1.2 and 1.3 s. The steal times differ, so only the unit test isolates the change. The 3.1 s is unexplained.
+
+None of those short runs lost a lease or failed over a healthy owner, so their marks no longer excuse a lost lease. They still excuse delays, which a shared machine causes.
+
+### In the simulator
+
+| Cluster | Scenarios | Result |
+|---|---|---|
+| 48 nodes, 512 partitions, a quarter of the reads | All seven of zones, seed 1 | No violation. The longest renewal took 1.8 s. |
+| 12 nodes in three regions | The same, seeds 1 to 3 | 19 of 21. In the others, balancing moved a partition in the fault's first 2 s, before any report showed it, and the handover moved it again. |
+| 12 nodes | `TestPeakFleetColdStart`, seeds 1 to 30 | 23 passed, and none lost a lease or failed a call. In the others one second's goodput fell to between 71 and 80% of its best. |
+
+In that cold start, handshakes take half of the CPU time for 5 s, and the mix shifts from reads to acquisitions, each of which needs a probe and a write. The count of operations dips although the nodes stay busy.
