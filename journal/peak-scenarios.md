@@ -141,7 +141,11 @@ None of those short runs lost a lease or failed over a healthy owner, so their m
 | Cluster | Scenarios | Result |
 |---|---|---|
 | 48 nodes, 512 partitions, a quarter of the reads | All seven of zones, seed 1 | No violation. The longest renewal took 1.8 s. |
+| 240 nodes, 512 partitions, 120 workers | The same, seed 1 | 6 of 7. The longest renewal took 0.8 s. In the slow zone, a partition moved twice. |
 | 12 nodes in three regions | The same, seeds 1 to 3 | 19 of 21. In the others, balancing moved a partition in the fault's first 2 s, before any report showed it, and the handover moved it again. |
 | 12 nodes | `TestPeakFleetColdStart`, seeds 1 to 30 | 23 passed, and none lost a lease or failed a call. In the others one second's goodput fell to between 71 and 80% of its best. |
+
+The 240 nodes at first had a p99 of 0.9 to 1.8 s without any fault. A page of routes spans several packets, the simulator reordered them, and the client dropped five of six such responses.
+Those runs used a client that joins the packets in any order, which brought the p99 to 7 ms.
 
 In that cold start, handshakes take half of the CPU time for 5 s, and the mix shifts from reads to acquisitions, each of which needs a probe and a write. The count of operations dips although the nodes stay busy.

@@ -58,7 +58,7 @@ A file that is damaged in that interval stops the node. We only read that path.
 |---|---|
 | `TestSilentReplicaThatIsCutFromItsSilentOwnerIsReplaced` | Stricter: real node code, and 90 s instead of 6 minutes. |
 | `TestStalledReplicaIsReplacedBesideTwoSilentMembers` | Was weaker: it had lost the check that the partition counts as serving. That is restored at 25 s, and is an expected failure at 8 s. |
-| `TestRepairsAreSpreadOverAQuarterOfTheDelay` | Not equivalent. The pace is gone by design, and its successors bound the transfers of each node. Nothing bounds the cluster's rate of epoch changes in a repair, and the evidence that this is harmless is one short run. The full `rack-loss` would show it, and is a known issue. |
+| `TestRepairsAreSpreadOverAQuarterOfTheDelay` | Not equivalent. The pace is gone by design, and its successors bound the transfers of each node. Nothing seemed to bound the cluster's rate of epoch changes in a repair ([the rounds do](zones.md#repair)), and the evidence that this is harmless is one short run. The full `rack-loss` would show it, and is a known issue. |
 | `TestInitialPlacementIsEvenAndDiverse` | Equal: 51 is three pairs with the new weight of a machine. |
 | Three expected failures that lost their marks | Stricter. |
 | `TestOnlyAFollowerWithABoundedLagIsSteady` | It tested a deleted counter. The repair of a slow learner and `too-slow-learner` cover its two cases. |
