@@ -97,7 +97,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Suspicion belongs to the connection](client-connections.md)
 - [When the client retries, and what that costs](client-retries.md)
 - [Pings, route subscriptions and staggered dials](pings-and-route-subscriptions.md)
-- [The Python client](python-client.md)
+- [The Python client](python-client.md), and [its predecessor on gRPC](python-grpc-client.md)
 - [The Java client](java-client.md)
 - [A conformance suite for clients in any language](conformance-suite.md)
 - [The gRPC and HTTP gateway](gateway.md)

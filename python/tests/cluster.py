@@ -80,6 +80,12 @@ def start_cluster(directory, *flags):
         yield Cluster(json.loads((directory / "data/cluster.json").read_text()))
 
 
+def is_listening(address):
+    with contextlib.suppress(OSError), socket.create_connection(address.split(":")):
+        return True
+    return False
+
+
 def iterate_free_addresses():
     """Avoids the ephemeral ports, which another test's connection could take before a server listens."""
     for port in random.sample(range(30000, 32768), 100):
@@ -103,7 +109,8 @@ def start_successor(directory, backup_path):
             flags = ["--data-dir", directory / command[2], "--http-listen", "127.0.0.1:0", "--unsafe-volatile-storage"]
             process = stack.enter_context(start_process(BINARY, *command, *flags, env=environment))
             stack.callback(process.kill)
+        wait_until(lambda: all(map(is_listening, (controller, *nodes))))
         cluster = Cluster({"processes": [], "endpoints": nodes})
         subprocess.run([BINARY, "bootstrap", "--controllers", controller, "--await-restore"], check=True)
-        cluster.run_command("restore", backup_path, "--lease-delay", "0s")
+        cluster.run_command("restore", backup_path, "--lease-delay", "0s", "--timeout", f"{TIMEOUT_SECONDS}s")
         yield cluster

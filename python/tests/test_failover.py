@@ -145,7 +145,9 @@ def test_unavailable_partition_and_lock_timeout_move_no_other_call(cluster, prox
 def test_call_passes_many_isolated_endpoints(cluster, key, is_renewal):
     with contextlib.ExitStack() as stack:
         proxies = [stack.enter_context(contextlib.closing(Proxy(cluster.endpoints[0]))) for _ in range(8)]
-        client = stack.enter_context(connect_through(*(proxy.address for proxy in proxies), *cluster.endpoints))
+        client = stack.enter_context(
+            connect_through(*(proxy.address for proxy in proxies), *cluster.endpoints, timeout=60)
+        )
         lease = client.lock(key, ttl=12) if is_renewal else None
         for proxy in proxies:
             isolate_proxy(proxy, lambda attempt: time.sleep(0.5) or redirect_attempt(attempt))

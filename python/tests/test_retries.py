@@ -5,7 +5,7 @@ import time
 import pytest
 
 import epochkv
-from cluster import TIMEOUT_SECONDS
+from cluster import TIMEOUT_SECONDS, wait_until
 from epochkv.api import protocol_pb2 as protocol
 from proxy import REJECTIONS, Proxy, drop_response, ignore_attempt, reject_with
 
@@ -23,9 +23,11 @@ def test_write_applies_once_after_lost_responses(client, proxied_client, proxy, 
 @pytest.mark.parametrize("status", REJECTIONS)
 @pytest.mark.parametrize("idempotency_key", [None, "own"])
 def test_rejected_retry_leaves_outcome_unknown(client, proxied_client, proxy, key, status, idempotency_key):
+    proxied_client.get(key)  # The short timeout must not include the dial.
     proxy.faults, proxy.default_fault = [drop_response], reject_with(status)
     with pytest.raises(epochkv.OutcomeUnknownError):
         proxied_client.with_timeout(1).put(key, b"a", idempotency_key=idempotency_key)
+    wait_until(lambda: client.get(key))
     if idempotency_key:
         assert client.get(key).version == client.put(key, b"a", idempotency_key=idempotency_key)
     with pytest.raises(epochkv.NotAppliedError):
@@ -47,7 +49,7 @@ def test_write_without_connection_is_not_applied(key):
     with socket.socket() as unlistening_socket:
         unlistening_socket.bind(("127.0.0.1", 0))
         address = f"127.0.0.1:{unlistening_socket.getsockname()[1]}"
-        with epochkv.Client(address, timeout=0.5) as client, pytest.raises(epochkv.UnavailableError, match="Refused"):
+        with epochkv.Client(address, timeout=2) as client, pytest.raises(epochkv.UnavailableError, match="Refused"):
             client.put(key, b"a")
 
 

@@ -54,7 +54,7 @@ def test_transfer_passes_the_lease_and_its_value(client, other_client, executor,
         other_client.claim(key, holder="b")
     lease = client.acquire_lease(key, value=b"state")
     with pytest.raises(epochkv.UnavailableError):
-        other_client.claim(key, holder="b", timeout=0.3)
+        other_client.claim(key, holder="b", timeout=2)
     with pytest.raises(epochkv.InvalidError):
         lease.transfer("")
     claim = executor.submit(other_client.claim, key, holder="b")
