@@ -130,6 +130,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Where a request's time goes on separate machines](peer-packets.md)
 - [The roofline of a request](roofline.md)
 - [The speed of a wide cluster](wide-cluster.md)
+- [The threads of a node with several cores](thread-pool.md)
 - [Making the client and the generator cheap](client-cost.md)
 - [The CPU cost of gRPC workers](gateway-speed.md)
 - [The cost of each interface](interface-costs.md)

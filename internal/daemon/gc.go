@@ -49,7 +49,8 @@ func (t *collectorTuner) tuneNextCollection() {
 	previousLiveBytes := t.liveBytes
 	t.liveBytes = samples[0].Value.Uint64() + samples[1].Value.Uint64()
 	debug.SetGCPercent(chooseGCPercent(t.liveBytes, t.liveBytes-min(previousLiveBytes, t.liveBytes), samples[2].Value.Uint64()))
-	if !t.hasHugePages && t.liveBytes >= minHugePageHeapBytes {
+	// On a single core, the collections of adviseHugePages stall requests for up to 200 ms.
+	if !t.hasHugePages && t.liveBytes >= minHugePageHeapBytes && runtime.NumCPU() > 1 {
 		t.hasHugePages = true
 		adviseHugePages()
 	}
