@@ -15,7 +15,6 @@ final class DatagramLink extends Link {
     /** It fits every path of IPv6. */
     private static final int PACKET_BYTES = 1200;
     private static final int PAYLOAD_BYTES = PACKET_BYTES - SessionCipher.HEADER_BYTES - SessionCipher.TAG_BYTES;
-    private static final int MAX_RESPONSE_BYTES = (16 << 10) + PACKET_BYTES;
     private static final int RECEIVE_BUFFER_BYTES = 1 << 20;
     private static final int MAX_PACKETS_PER_TURN = 64;
     private static final int NONCE_BYTES = 16;
@@ -56,9 +55,7 @@ final class DatagramLink extends Link {
     private SessionCipher cipher;
     private long sessionId;
     private int highestSequence;
-    /** The start of a response that goes on in the packet after partialSequence, or null. */
-    private ByteBuffer partial;
-    private int partialSequence;
+    private Reassembly reassembly;
 
     DatagramLink(Pool pool, Peer peer) {
         super(pool, peer);
@@ -124,7 +121,7 @@ final class DatagramLink extends Link {
         socket = null;
         nonce = null;
         cipher = null;
-        partial = null;
+        reassembly = null;
         Arrays.stream(lanes).forEach(lane -> lane.discard(lane.getSize()));
     }
 
@@ -223,6 +220,7 @@ final class DatagramLink extends Link {
             sessionId = received.getLong(SESSION_OFFSET);
             Arrays.fill(sentSequences, 0);
             highestSequence = 0;
+            reassembly = new Reassembly();
             joinTimer.set(Clock.NEVER);
             recordPacket();
             receiveFrames(ByteBuffer.wrap(greeting));
@@ -240,19 +238,12 @@ final class DatagramLink extends Link {
             recordPacket();
         }
         ByteBuffer frames = ByteBuffer.wrap(payload);
-        if (isContinuation) {
-            if (partial == null || sequence != partialSequence + 1 || payload.length > partial.remaining()) {
-                return;
-            }
-            frames = partial.put(payload).duplicate().flip();
-        }
-        if (hasFrame(frames)) {
-            partial = isContinuation ? null : partial;
-            receiveFrames(frames);
-        } else {
-            partial = isContinuation ? partial : ByteBuffer.allocate(MAX_RESPONSE_BYTES).put(payload);
-            partialSequence = sequence;
+        if (isContinuation || !hasFrame(frames)) {
             largeResponseAt = loop.now;
+            frames = reassembly.addPacket(sequence, payload, isContinuation);
+        }
+        if (frames != null) {
+            receiveFrames(frames);
         }
     }
 
