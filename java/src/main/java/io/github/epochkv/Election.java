@@ -36,7 +36,8 @@ public final class Election {
     public CompletableFuture<Optional<Entry>> waitForChange(Optional<Entry> known) {
         Promise<Optional<Entry>> promise = new Promise<>(client.engine);
         Request read = new Request(Operation.GET, key);
-        client.engine.loop.execute(() -> sendStep(read, known.orElseGet(Entry::new), promise));
+        Entry knownLeader = known.orElseGet(Entry::new);
+        client.engine.loop.execute(() -> sendStep(read, knownLeader, promise));
         return promise;
     }
 

@@ -5,6 +5,10 @@ record Scope(String key, boolean isPrefix) {
     /** The partition of a request that the engine answers with the root partitions as its children. */
     static final long ALL_PARTITIONS = -1;
 
+    Scope {
+        Keys.encode(key); // An invalid key fails here, and not on the event loop.
+    }
+
     /** Returns ALL_PARTITIONS, or 0 if all keys of the scope have one routing key. */
     long getFirstPartition() {
         return isPrefix && Keys.findTag(Keys.encode(key)) == null ? ALL_PARTITIONS : 0;

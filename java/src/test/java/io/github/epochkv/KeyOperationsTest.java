@@ -11,12 +11,14 @@ import com.google.gson.JsonParser;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 class KeyOperationsTest extends ClusterTestBase {
     private final String prefix = key.substring(1, key.length() - 1) + "/";
@@ -56,6 +58,19 @@ class KeyOperationsTest extends ClusterTestBase {
         assertFails(ErrorCode.TOO_LARGE, client.get("k".repeat(4097)));
         assertFails(ErrorCode.TOO_LARGE, client.put(key, new byte[(1 << 20) + 1]));
         assertFails(ErrorCode.TOO_LARGE, client.put(key, new byte[6 << 20]));
+    }
+
+    @Test
+    void invalidKeyThrowsInItsCallerAndLeavesTheClientOpen() {
+        String invalid = Character.toString(0xd800);
+        List<Executable> calls = List.of(() -> client.watch(invalid, WatchOptions.defaults()), () -> client.get(invalid),
+                () -> client.watch(invalid, WatchOptions.defaults().asPrefix()), () -> client.list(invalid), () -> client.list("", invalid, 1),
+                () -> client.lock(invalid), () -> client.getElection(invalid).waitForChange(Optional.empty()),
+                () -> client.commit(new Transaction().put(key, "x").get(invalid)));
+        calls.forEach(call -> assertThrows(IllegalArgumentException.class, call));
+        assertThrows(NullPointerException.class, () -> client.watch(null, WatchOptions.defaults()));
+        assertThrows(NullPointerException.class, () -> client.getElection(key).waitForChange(null));
+        assertTrue(client.get(key).join().isEmpty());
     }
 
     @Test
