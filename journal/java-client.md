@@ -66,6 +66,22 @@ find out whether UDP was blocked. Such a dial now waits between connecting and i
 
 Streams, reads at replicas, shared reads of one key, a retry budget and idempotency keys. A watch uses long polls.
 
+## Speed
+
+`java/benchmark 2000 50000 200000 0` on an idle machine with 32 cores: one client, three nodes with TLS and their logs on tmpfs, 20,000 leases, 77% reads with Zipf 0.99, and every answer checked.
+It is one run of 5 s for each cell, Go and Java alternately. The busy development machine gave no usable figure.
+
+| Operations a second | Servers' CPU µs for each, Go | Java | Ratio | Client's CPU µs, Go | Java | p99 ms, Go (reads) | Java (all) |
+|---|---|---|---|---|---|---|---|
+| 2,000 | 485.0 | 507.0 | 1.05 | 120.7 | 146.0 | 0.85 | 0.93 |
+| 50,000 | 74.7 | 90.9 | 1.22 | 12.2 | 29.0 | 2.56 | 2.16 |
+| 200,000 | 18.6 | 24.6 | 1.32 | 4.0 | 7.6 | 4.36 | 4.73 |
+| 535,219, in a closed loop of 2,048 | | 7.1 | | | 3.3 | | 8.28 |
+
+The limit of 1.5 holds, and the aim of 1.1 only at the lowest rate. The servers' time for each operation falls with the rate, so it is mostly a cost for each packet. The Go client [holds requests](pacing.md)
+while the cluster is slow, and shares concurrent reads of a key. This client writes at the end of each turn, and shares nothing. That those two explain the ratio is a guess.
+[A patch](java-client/held-requests.patch) holds requests for up to 1 ms while the previous write has no answer. It passes the tests and the suite, but has no measurement, so it is not applied.
+
 ## What went wrong
 
 - **A saturated client only sent.** At 15,000 operations a second on two starved cores, it completed 3,557, with over 100,000 attempts in flight. The first guess was the scan of all calls for timeouts, which led the profile.
@@ -75,6 +91,7 @@ Streams, reads at replicas, shared reads of one key, a retry budget and idempote
   Prompt answers now lower both.
 - **`cancel` could return false** with the abort's own failure as the result, because the loop was faster than the cancelling thread. A test that cancels at 100 different delays found it in its fifth run.
 - **An expired ticket was kept** until a connection had replaced it. With a rejected certificate, only one node was then tried, and the call waited for its timeout instead of failing. A client without a valid ticket now simply uses connections.
-- The suite's case `certificate-renewal` failed once in seven runs, on two cores at a load average of 180: the certificate, which is valid for 4 s, expired before the JVM's first handshake had ended.
+- **An unpaired surrogate in the key of a watch closed the client,** and so ended its leases: the key was first encoded on the loop, where any exception is fatal. An independent tester found it.
+- The suite's case `certificate-renewal` failed once in nine runs, on two cores at a load average of 180: the certificate, which is valid for 4 s, expired before the JVM's first handshake had ended.
 
 Ten defects were planted one at a time, and the unit tests found nine. The tenth, dropped continuation packets, was hidden by the fallback to TCP. The test now requires that no connection opens.
