@@ -27,8 +27,11 @@ Protobuf and the result object are about 4 µs of a read. The rest is the interp
 |---|---|---|
 | 2,000 a second, three alternating runs | 242; 221; 240 | 173; 152; 177 |
 | The same in three runs of `python/measure` at idle priority | 220; 304; 284 | 433; 202; 249 |
+| The same in three more, with 2 to 15% steal | 227; 319; 437 | 180; 274; 358 |
 
 A starved Python process sends larger batches, which flatters it. At 10,000 a second and more it did not reach the offered rate on that machine, so those runs compare nothing.
+
+In those last three runs, beside other tests and at idle priority, 10 s without a rate limit made 4,319, 15,828 and 21,782 operations a second. The blocking client made 331 to 603 with one thread, and 490 to 3,840 with 32.
 
 10,000 leases with a TTL of 20 s took 31% of a core with a task for each renewal (one run), and 10 to 14% with shared timers (three runs), all on the busy machine and not alternating.
 
@@ -71,6 +74,12 @@ The first version passed 18 of the 19 conformance cases. The other wrongly requi
 - **A slow endpoint was dialed again after 2 s, which dropped the attempts whose answers were on their way.** The ported test had a delay of 2.5 s and failed only on a starved machine. With 5 s it failed at once. A replaced connection now drains.
 - **A program that cancels all tasks** would have removed the barrier of an unknown write, and stopped probes and renewals for good.
 - **A task that was freed on the caller's thread ran a weak reference's callback,** which swallows a `KeyboardInterrupt`. The loop now frees it.
+
+An independent tester found three more, each of which now has a test:
+
+- **A write right after `task.cancel()` could be overwritten by the cancelled one.** The barrier arose only when that task resumed. A write's future now creates it within `cancel`.
+- **A finalizer that closed a client deadlocked the loop,** if the garbage collector ran it there.
+- **An interrupted blocking `lock` leaked a self-renewing lease** in 22 of 4,919 cases, because its handle was built on the caller's thread.
 
 Nine faults were planted one at a time, and each failed a test: no barrier, a new request ID for a retry, no unknown outcome, any cluster accepted, validity from the answer, no return of an abandoned grant,
 a repeated idempotency key after a restore, a renamed certificate, and no wait for a watch's redirect.

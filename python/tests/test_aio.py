@@ -49,6 +49,23 @@ async def test_cancelled_write_does_not_overwrite_the_next(proxy, key):
 
 
 @run_on_loop
+async def test_write_follows_a_cancelled_one_whose_task_has_not_resumed(proxy, key):
+    async with aio.Client(proxy.address, endpoints_only=True) as client:
+        await client.put(key, b"first")
+        proxy.faults, proxy.resolve_fault = [ignore_attempt], ignore_attempt
+        task = asyncio.create_task(client.put(key, b"cancelled"))
+        while len(proxy.attempts) < 2:
+            await asyncio.sleep(0)
+        task.cancel()
+        with pytest.raises(epochkv.UnavailableError, match="unresolved"):
+            await client.with_timeout(0.5).put(key, b"last")
+        proxy.resolve_fault = forward_attempt
+        await client.put(key, b"last")
+        proxy.attempts[1].forward()
+        assert (await client.get(key)).value == b"last"
+
+
+@run_on_loop
 async def test_client_works_after_a_program_has_cancelled_all_tasks(proxy, key):
     async with aio.Client(proxy.address, endpoints_only=True, timeout=5) as client:
         lease, watch = await client.lock(key + "lease", ttl=5), await client.watch(key + "watched")

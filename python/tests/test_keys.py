@@ -41,7 +41,7 @@ def test_large_value_is_rejected(client, key, byte_count):
         client.put(key, bytes(byte_count))
 
 
-@pytest.mark.parametrize("endpoints", ["", [], "127.0.0.1", "http://127.0.0.1:1"])
+@pytest.mark.parametrize("endpoints", ["", [], "127.0.0.1", "127.0.0.1:72936", "http://127.0.0.1:1"])
 def test_malformed_endpoints_are_rejected(endpoints):
     with pytest.raises(epochkv.InvalidError):
         epochkv.Client(endpoints)

@@ -150,3 +150,24 @@ print(next(watch).entry.value)
 
 def test_watch_continues_after_an_interrupted_next(cluster, key):
     assert run_script(WATCH_AFTER_INTERRUPT, cluster.endpoints[0], key) == "b'value'\n"
+
+
+FINALIZER_ON_THE_LOOP = """
+import gc, sys, epochkv
+
+class Owner:
+    def __del__(self):
+        self.lease.release()
+        self.client.close()
+
+gc.disable()
+client, key, owner = epochkv.Client(sys.argv[1]), sys.argv[2], Owner()
+owner.client, owner.lease, owner.cycle = epochkv.Client(sys.argv[1]), client.lock(key, ttl=3600), owner
+del owner
+client._core.loop.call_soon(gc.collect)
+print(client.lock(key).is_held())
+"""
+
+
+def test_finalizer_on_the_loop_blocks_nothing(cluster, key):
+    assert run_script(FINALIZER_ON_THE_LOOP, cluster.endpoints[0], key) == "True\n"

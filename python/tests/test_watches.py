@@ -137,6 +137,13 @@ def test_observer_reports_the_state_after_an_interrupted_next(client, executor, 
         assert executor.submit(next, observer).result(TIMEOUT_SECONDS).token == lease.token
 
 
+@pytest.mark.parametrize("call_number", range(20))
+def test_interrupted_lock_returns_its_handle_or_frees_the_key(client, key, call_number):
+    if lease := interrupt_at_call(call_number, lambda: client.lock(key, ttl=3600)):
+        lease.release()
+    assert client.lock(key, timeout=TIMEOUT_SECONDS / 4).is_held()
+
+
 def test_unread_watch_buffers_a_bounded_amount_and_skips_nothing(client, key):
     with client.watch(key) as watch:
         versions = [client.put(key, bytes(1 << 20)) for _ in range(10)]

@@ -15,7 +15,8 @@ from .handles import Cache, LeaderObserver, Lease, Session, Watch
 from .threads import CallbackThread, LoopThread, get_loop_thread, inherited_objects
 
 Result = TypeVar("Result")
-Handle = TypeVar("Handle", bound=Lease)
+Handle = TypeVar("Handle")
+AnyLease = TypeVar("AnyLease", bound=Lease)
 
 _LEASE_BATCH_SIZE = 1000
 
@@ -74,7 +75,7 @@ class Client:
         core = self._get_core()
         core.is_closed = True
         if not core.loop.is_inherited:
-            core.loop.run(core.client.close)
+            core.loop.run_cleanup(core.client.close)
             core.callbacks.close()
 
     def __enter__(self) -> Self:
@@ -137,19 +138,16 @@ class Client:
 
     def watch(self, key: str, *, prefix: bool = False, skip_renewals: bool = False, cursor: str | None = None) -> Watch:
         """Returns a started watch of key, or of the prefix key. It reports the changes after cursor, or from now on."""
-        return Watch(
-            self._run(
-                lambda client: client.watch(key, prefix=prefix, skip_renewals=skip_renewals, cursor=cursor),
-                aio.Watch.close,
-            ),
-            self._core.loop,
+        return self._open(
+            lambda client: client.watch(key, prefix=prefix, skip_renewals=skip_renewals, cursor=cursor),
+            Watch,
+            aio.Watch.close,
         )
 
     def cache_prefix(self, prefix: str, *, skip_renewals: bool = False) -> Cache:
         """Returns a filled cache of prefix. With skip_renewals, renewals update no lease's version or value in it."""
-        return Cache(
-            self._run(lambda client: client.cache_prefix(prefix, skip_renewals=skip_renewals), aio.Cache.close),
-            self._core.loop,
+        return self._open(
+            lambda client: client.cache_prefix(prefix, skip_renewals=skip_renewals), Cache, aio.Cache.close
         )
 
     def acquire_lease(
@@ -292,14 +290,28 @@ class Client:
             self._core = core.successors.setdefault(get_loop_thread(), self._create_core(core.client.cluster_id))
         return core
 
-    def _run(
-        self, start: Callable[[aio.Client], Awaitable[Result]], discard: Callable[[Result], object] | None = None
-    ) -> Result:
+    def _run(self, start: Callable[[aio.Client], Awaitable[Result]]) -> Result:
         core = self._get_core()
-        return core.loop.run(lambda: start(core.client.with_timeout(self._timeout)), discard)
+        return core.loop.run(lambda: start(core.client.with_timeout(self._timeout)))
 
-    def _acquire(self, handle_type: type[Handle], start: Callable[[aio.Client], Awaitable[aio.Lease]]) -> Handle:
-        return handle_type(self._run(start, aio.Lease._abandon), self._core.loop, self._core.callbacks)
+    def _open(
+        self,
+        start: Callable[[aio.Client], Awaitable[Result]],
+        wrap: Callable[[Result, LoopThread], Handle],
+        discard: Callable[[Result], object],
+    ) -> Handle:
+        """Wraps the result on the loop. On this thread, a signal's exception in that call would leave it open."""
+        core = self._get_core()
+
+        async def open_handle() -> tuple[Result, Handle]:
+            result = await start(core.client.with_timeout(self._timeout))
+            return result, wrap(result, core.loop)
+
+        return core.loop.run(open_handle, lambda pair: discard(pair[0]))[1]
+
+    def _acquire(self, lease_type: type[AnyLease], start: Callable[[aio.Client], Awaitable[aio.Lease]]) -> AnyLease:
+        callbacks = self._get_core().callbacks
+        return self._open(start, lambda lease, loop: lease_type(lease, loop, callbacks), aio.Lease._abandon)
 
 
 def _unwrap(session: Session | None) -> aio.Session | None:

@@ -62,7 +62,7 @@ class Lease:
 
     def release(self, *, timeout: float | None = None) -> None:
         """Ends the handle, and then the lease if it still exists. timeout defaults to the client's."""
-        self._loop.run(lambda: self._lease.release(timeout=timeout))
+        self._loop.run_cleanup(lambda: self._lease.release(timeout=timeout))
 
     def transfer(self, successor: str, *, timeout: float | None = None) -> None:
         """Ends the handle, and then passes the lease to the holder named successor, which must claim it."""
@@ -73,7 +73,7 @@ class Lease:
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         if not self._loop.is_inherited:
-            self._loop.run(lambda: self._lease.__aexit__(exception_type))
+            self._loop.run_cleanup(lambda: self._lease.__aexit__(exception_type))
 
 
 class Session(Lease):
@@ -168,7 +168,7 @@ class Cache:
             self._cache.close()
 
         if not self._loop.is_inherited:
-            self._loop.run(close_cache)
+            self._loop.run_cleanup(close_cache)
 
     def __enter__(self) -> Self:
         return self

@@ -11,7 +11,7 @@ import weakref
 from collections.abc import Awaitable, Callable
 from typing import Any, Generic, TypeVar
 
-from .._errors import ClosedError
+from .._errors import ClosedError, InvalidError
 
 Result = TypeVar("Result")
 
@@ -60,11 +60,19 @@ class LoopThread:
     def __init__(self) -> None:
         self.is_inherited = False
         self._loop = asyncio.new_event_loop()
-        threading.Thread(target=self._loop.run_forever, name="epochkv-loop", daemon=True).start()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="epochkv-loop", daemon=True)
+        self._thread.start()
 
     def call_soon(self, function: Callable[[], object]) -> None:
         if not self.is_inherited:
             self._loop.call_soon_threadsafe(function)
+
+    def run_cleanup(self, start: Callable[[], Awaitable[None]]) -> None:
+        """Like run, but only schedules start if the garbage collector runs a finalizer on the loop's own thread."""
+        if threading.get_ident() == self._thread.ident:
+            self.call_soon(_Job(start, None).start_task)
+        else:
+            self.run(start)
 
     def run(self, start: Callable[[], Awaitable[Result]], discard: Callable[[Result], object] | None = None) -> Result:
         """Awaits the result of start on the loop.
@@ -74,6 +82,8 @@ class LoopThread:
         """
         if self.is_inherited:
             raise ClosedError("the object belongs to the process that has forked this one")
+        if threading.get_ident() == self._thread.ident:
+            raise InvalidError("a finalizer on the package's own thread can only close and release")
         job = _Job(start, discard)
         try:
             self._loop.call_soon_threadsafe(job.start_task)

@@ -53,6 +53,18 @@ class PartitionSplitError(Exception):
     """The partition that a call addresses as a whole has been replaced by its children."""
 
 
+class _WriteFuture(asyncio.Future[Response]):
+    """Reports its cancellation at once. The canceller's next write can begin before the cancelled task has resumed."""
+
+    on_cancel: Callable[[], None]
+
+    def cancel(self, msg: object = None) -> bool:
+        is_cancelled = super().cancel(msg)
+        if is_cancelled:
+            self.on_cancel()
+        return is_cancelled
+
+
 class Engine:
     """Runs on one event loop, that of its first call. A response advances its call, and a review all that wait."""
 
@@ -86,17 +98,21 @@ class Engine:
         if self.closed_error or loop is not asyncio.get_running_loop():
             raise ClosedError(self.closed_error or "the client belongs to the event loop of its first call")
         now = time.monotonic()
-        call = Call(request, partition, is_write, now, timeout, loop.create_future())
+        future = _WriteFuture(loop=loop) if is_write else loop.create_future()
+        call = Call(request, partition, is_write, now, timeout, future)
+        if isinstance(future, _WriteFuture):
+            future.on_cancel = functools.partial(self._end_write, call)
         try:
             if self.unresolved.barriers and is_ordered:
                 await self.wait_for_earlier_writes(request, timeout, is_write)
                 now = time.monotonic()
             self._start_call(call, now)
-            return await call.future
+            return await future
         except BaseException as error:
-            self._remove_call(call)
-            if is_write:
-                self.unresolved.record_end(call)
+            if not is_write:
+                self._remove_call(call)
+            elif not future.cancelled():
+                self._end_write(call)
             is_malformed = isinstance(error, _errors.InvalidError | _errors.TooLargeError)
             if isinstance(error, _errors.NotAppliedError) and is_write:
                 if call.unknown_count:
@@ -105,6 +121,13 @@ class Engine:
                     message = f"an earlier call with this idempotency_key may have applied: {error}"
                     raise OutcomeUnknownError(message) from error
             raise
+        finally:
+            if isinstance(future, _WriteFuture):
+                del future.on_cancel  # It forms a reference cycle.
+
+    def _end_write(self, call: Call) -> None:
+        self._remove_call(call)
+        self.unresolved.record_end(call)
 
     def start_renewal(self, request: Request, timeout: float) -> Call:
         """Like execute for a plain renewal, which needs neither an order nor a resolution, and so no task."""

@@ -51,7 +51,7 @@ class Client:
         endpoints_only: bool = False,
     ) -> None:
         addresses = [address.strip() for address in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)]
-        if not addresses or not all(re.fullmatch(r"[^/\s]+:\d+", address) for address in addresses):
+        if not addresses or not all(map(_is_address, addresses)):
             raise InvalidError(f"endpoints is {endpoints!r}: expected one or more HOST:PORT")
         if not (
             cluster_id is None
@@ -345,6 +345,11 @@ class Client:
         version: int = (await self._caller.write(request)).version
         self._caller.handles.observe_state(request.key, version, 0)
         return version
+
+
+def _is_address(address: str) -> bool:
+    parts = re.fullmatch(r"[^/\s]+:(\d+)", address)
+    return parts is not None and int(parts[1]) < 1 << 16
 
 
 def _build_write(
