@@ -92,10 +92,10 @@ var File_api_ticket_proto protoreflect.FileDescriptor
 const file_api_ticket_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/ticket.proto\x12\n" +
-	"epochkv.v1\"^\n" +
+	"epochkv.v1\"Y\n" +
 	"\x06Ticket\x12\x16\n" +
-	"\x06sealed\x18\x01 \x01(\fR\x06sealed\x12\x1b\n" +
-	"\x06secret\x18\x02 \x01(\fB\x03\x80\x01\x01R\x06secret\x12\x1f\n" +
+	"\x06sealed\x18\x01 \x01(\fR\x06sealed\x12\x16\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1f\n" +
 	"\vlifetime_ms\x18\x03 \x01(\x04R\n" +
 	"lifetimeMsB Z\x1egithub.com/epochkv/epochkv/apib\x06proto3"
 
