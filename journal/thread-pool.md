@@ -93,6 +93,7 @@ and `batched` for 8 s with 16 clients. Cells have the worse p99 of each round. A
 One further run held 950,000 ops/s for 60 s, with p99 of 9.2 and 9.5 and 749 MiB. **So three nodes carry about 1.4 times the load of 0.3.0, and miss a million.** The read p50 is
 0.66 of that release's, where 0.6 was the target. `batched` fell behind at 2.5 million in its one run. TLS at 850,000 had a p99 of 35 in its one run of 10 s.
 The wide profile had 19 before the pool, and 25 with it and without huge pages, in one valid run each; we do not know whether that is a loss.
+A run with TLS at 800,000 recorded its history, and was overloaded by 16% of steal time. `check` linearized all 8.1 million operations, and found no violation.
 
 ## Costs elsewhere
 
