@@ -10,7 +10,11 @@ The new package has about 4,450 lines, against 2,785: routes, flow control, list
 
 ## Measurements
 
-The load is 256 callers on 256 leases, 77% reads and 23% renewals with 128 bytes, against `epochkv dev --tls` with its data in memory. Python 3.11 had one core, and the four servers shared another.
+[The reference](../docs/reference/performance.md#the-python-client) has three runs of `python/measure` on an idle machine, for commit `0a62abfc`: 31,704, 50,089 and 45,340 operations a second.
+The servers' CPU time over a Go client's was 0.81 to 0.91 at 2,000 a second, 0.83 to 0.88 at 10,000, and 0.36 to 0.59 at 30,000. asyncio's timers have a resolution of 1 ms, so Python's load arrives in batches, and Go's does not.
+The client is at the limit of one interpreter: its CPU time for each operation is the inverse of its rate. A write's cancellation hook came later, and was not measured there.
+
+The runs below are from a busy machine. The load is 256 callers on 256 leases, 77% reads and 23% renewals with 128 bytes, against `epochkv dev --tls` with its data in memory. Python 3.11 had one core, and the four servers shared another.
 The host took 15 to 55% of the machine's CPU time during nearly all runs, and CPU times themselves then doubled or tripled. Versions alternated, in runs of 4 s.
 
 | Steal time on those cores | Version | Operations a second | Client, µs | Servers, µs |
