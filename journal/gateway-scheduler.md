@@ -37,7 +37,7 @@ HTTP/2 has a window of its own, `SETTINGS_MAX_CONCURRENT_STREAMS`. It was reject
 ## Results
 
 The machine was shared, and its host withheld up to half of the CPU time, which the column *steal* shows for the nodes' core. The data directories were on tmpfs. Each row is one run.
-Capacity varied between 220 and 6,000 calls a second with the machine alone, so the rows do not show a gain. No run lost a lease or began an epoch.
+Capacity varied between 220 and 6,000 calls a second with the machine alone, so the rows do not show a gain. None of these runs lost a lease or began an epoch.
 
 | Code and form | Steal | Capacity | Goodput | Renewal p99, s | Result |
 |---|---|---|---|---|---|
@@ -55,4 +55,11 @@ Capacity varied between 220 and 6,000 calls a second with the machine alone, so 
 | Full gRPC | 8% | 1,992 | 1.04 and 1.44 | 0.92 and 0.69 | Both recovered. It failed only because its generator lagged by 0.58 s. |
 | Full HTTP | 14% | 1,837 | 0.97 and 0.63 | 1.02 and 1.18 | Failed, and 87 calls failed after the 4x flood |
 
-So both scenarios remain expected failures, but only for slow service. The bursts probably cost renewals time, and a length between 6 and 16 is the next thing to measure on a quiet machine.
+So both scenarios remain expected failures, but only for slow service. The bursts probably cost renewals time.
+
+These short runs had idle priority beside other tests, and are too few to choose a length, so 16 stays.
+
+| Burst | gRPC: renewal p99, s | HTTP: renewal p99, s |
+|---|---|---|
+| 16 | 0.85, passed | 0.95, passed |
+| 10 | 0.75, passed; 0.59, but recovered late | 0.66, passed. In a second run, with 28% steal, the flood's generator exited in its set-up, and 2 leases were lost without any flood. That is not diagnosed. |

@@ -142,11 +142,18 @@ func TestGRPCBuffersAreCountedAndAborted(t *testing.T) {
 	check(t, err)
 	g.waitForBufferedBytes(0, 0)
 
-	first := g.startCall(t.Context(), api.Store_Put_FullMethodName, put, false)
-	for range testBufferBytes / api.MaxValueBytes {
-		g.startCall(t.Context(), api.Store_Put_FullMethodName, put, false)
+	// All headers precede the messages, because a call that starts without room is rejected, which keeps the bound.
+	ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	streams := make([]grpc.ClientStream, testBufferBytes/api.MaxValueBytes+1)
+	for index := range streams {
+		streams[index], err = g.connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, api.Store_Put_FullMethodName)
+		check(t, err)
 	}
-	if err := first.RecvMsg(&api.Entry{}); status.Code(err) != codes.Unavailable {
+	for _, stream := range streams {
+		_ = stream.SendMsg(put) // RecvMsg reports an error.
+	}
+	if err := streams[0].RecvMsg(&api.Entry{}); status.Code(err) != codes.Unavailable {
 		t.Fatalf("incomplete calls beyond the bound: error %v, expected the end of the connection", err)
 	}
 }
