@@ -26,9 +26,9 @@ const (
 )
 
 var knownIssues = map[string]knownIssue{
-	"cpu-starvation":        {full: overloadSymptoms},
+	"cpu-starvation":        {overloadSymptoms, overloadSymptoms},
 	"renewal-overload":      {full: overloadSymptoms},
-	"read-flood":            {full: floodSymptoms},
+	"read-flood":            {floodSymptoms, floodSymptoms},
 	"read-flood-grpc":       {symptomSlowService, symptomSlowService},
 	"read-flood-http":       {symptomSlowService, symptomSlowService},
 	"load-curve":            {floodSymptoms, floodSymptoms},
