@@ -117,3 +117,19 @@ A model that wrote neither change read the authors' lists of changed tests. It c
 | `TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner` | Its window is left over from an overload that has ended | Weaker, and open: with a lasting window of 4 and 15 of 16 partitions stalled, its author saw a wait of 3.9 s for a limit of 3 s. Its author has since made an overloaded node redirect such requests at once, and added that case with a lasting window of 4, for the same limit. |
 | Tests of pauses, shedding, connection priority, and datagram sessions within a connection | Deleted with those mechanisms | Right, as far as the lists show: each behavior that remains has a named successor. |
 | `TestQueuedDatagramRequestsAreBoundedAcrossTimeouts` | Deleted | Open: the dispatcher is said to bound queued datagrams, but no test measures their memory while a node stalls. |
+
+## Changes that await a check
+
+No model other than its author has compared these with their earlier forms.
+
+| Area | Change |
+|---|---|
+| Floods | `TestFloodDoesNotCostAnotherTenantItsLeases` no longer runs under the race detector, and is unchanged otherwise. There it failed, or had not ended after 35 s, in all 20 runs outside the full suite, also on `5e3b1cbf`: the other tenant lost a lease of 4 s, or the flood did not reach the identity's limit. Whether a server that is ten times slower should keep that lease is open. |
+| Marks | The short `cpu-starvation` and `read-flood` were unmarked, failed at a load average of 130 to 150, and are marked again. |
+| Scheduler | `TestOverloadByRenewalsLosesNoLease` has a limit of 5.1 s, not the original 2 s. `TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner` has a lasting window only with prompt redirects. |
+| Slow nodes | The model's case "first of equals to overload" is gone, and its overloaded zone has no sustained delay, which is weaker. |
+| Joins and keys | `TestBlockedClientDialsOneNodeAtATime` is deleted. Two tests of blocked UDP count joins. The tests of forged keys and heartbeats are rewritten, and that of an authority's removal has a new timing. |
+| Threads | The two tests of the run queue's order, the test of a pair of loops, and the starvation test are replaced. |
+| Gateway and backups | The shedder's tests are deleted, and the ranges of `shedding_test.go` are wider. `TestGRPCBuffersAreCountedAndAborted` opens all streams first. A reactor test replaces `TestRelayedRequestBeyondTheMainWindowNeedsNoBulkLink`. Three backup tests have new set-ups. Two tests of stored outcomes pass because thresholds moved. |
+| Python | The tests of gRPC's mechanisms are deleted, and others use a native proxy. Only equal TTLs share renewal times, the bound on attempts past isolated endpoints is gone, and several timeouts are longer. |
+| Others | The conformance case `lost-reply` is stricter. The audit waits 22 s for an exit, not 18. `TestNodeKeepsFilesThatItHasNotCreated` waits for a background removal. |

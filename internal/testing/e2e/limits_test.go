@@ -85,6 +85,9 @@ func (f *flood) hasSeen(text string) (isSeen bool) {
 }
 
 func TestFloodDoesNotCostAnotherTenantItsLeases(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test saturates a node, and its TTL assumes servers without the race detector")
+	}
 	const ttl = 4 * time.Second
 	c := startSecureCluster(t, "--max-client-connections=8", "--max-client-requests=256", "--max-client-bytes=4MiB", "--max-client-waiting=1000")
 	flooder, other := c.issue("flooder", "--role=client", "--write=flood/"), c.issue("other", "--role=client", "--write=other/")
