@@ -66,6 +66,23 @@ async def test_write_follows_a_cancelled_one_whose_task_has_not_resumed(proxy, k
 
 
 @run_on_loop
+async def test_write_follows_an_expired_one_whose_task_has_not_resumed(proxy, key):
+    async with aio.Client(proxy.address, endpoints_only=True) as client:
+        await client.put(key, b"first")
+        proxy.default_fault = proxy.resolve_fault = ignore_attempt
+        task = asyncio.create_task(client.with_timeout(1).put(key, b"expired"))
+        while len(proxy.attempts) < 2:
+            await asyncio.sleep(0)
+        (call,) = client._engine.calls
+        while not call.future.done():
+            await asyncio.sleep(0)
+        assert task.cancel()
+        proxy.default_fault = forward_attempt
+        with pytest.raises(epochkv.UnavailableError, match="unresolved"):
+            await client.with_timeout(0.5).put(key, b"last")
+
+
+@run_on_loop
 async def test_client_works_after_a_program_has_cancelled_all_tasks(proxy, key):
     async with aio.Client(proxy.address, endpoints_only=True, timeout=5) as client:
         lease, watch = await client.lock(key + "lease", ttl=5), await client.watch(key + "watched")

@@ -54,15 +54,19 @@ class PartitionSplitError(Exception):
 
 
 class _WriteFuture(asyncio.Future[Response]):
-    """Reports its cancellation at once. The canceller's next write can begin before the cancelled task has resumed."""
+    """Reports a cancellation or an error at once. A canceller's next write can begin before the task has resumed."""
 
-    on_cancel: Callable[[], None]
+    on_failure: Callable[[], None]
 
     def cancel(self, msg: object = None) -> bool:
         is_cancelled = super().cancel(msg)
         if is_cancelled:
-            self.on_cancel()
+            self.on_failure()
         return is_cancelled
+
+    def set_exception(self, exception: type | BaseException) -> None:
+        super().set_exception(exception)
+        self.on_failure()
 
 
 class Engine:
@@ -101,7 +105,7 @@ class Engine:
         future = _WriteFuture(loop=loop) if is_write else loop.create_future()
         call = Call(request, partition, is_write, now, timeout, future)
         if isinstance(future, _WriteFuture):
-            future.on_cancel = functools.partial(self._end_write, call)
+            future.on_failure = functools.partial(self._end_write, call)
         try:
             if self.unresolved.barriers and is_ordered:
                 await self.wait_for_earlier_writes(request, timeout, is_write)
@@ -111,7 +115,7 @@ class Engine:
         except BaseException as error:
             if not is_write:
                 self._remove_call(call)
-            elif not future.cancelled():
+            elif call.response is not None or not future.done():
                 self._end_write(call)
             is_malformed = isinstance(error, _errors.InvalidError | _errors.TooLargeError)
             if isinstance(error, _errors.NotAppliedError) and is_write:
@@ -123,7 +127,7 @@ class Engine:
             raise
         finally:
             if isinstance(future, _WriteFuture):
-                del future.on_cancel  # It forms a reference cycle.
+                del future.on_failure  # It forms a reference cycle.
 
     def _end_write(self, call: Call) -> None:
         self._remove_call(call)
