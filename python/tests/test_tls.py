@@ -8,6 +8,7 @@ import pytest
 
 import epochkv
 from cluster import BINARY, start_cluster, wait_until
+from known_issues import KnownIssueError, expected_failure
 
 
 @pytest.fixture(scope="module")
@@ -83,6 +84,17 @@ def test_node_must_have_the_dialed_name(tls_cluster, issue_identity, monkeypatch
         pytest.raises(epochkv.UnavailableError, match="Hostname mismatch"),
     ):
         client.get("a")
+
+
+@expected_failure()
+def test_call_without_a_certificate_fails_before_its_timeout(tls_cluster):
+    with (
+        epochkv.Client(tls_cluster.native_endpoints, timeout=1) as client,
+        pytest.raises(epochkv.Error, match="requires TLS") as failure,
+    ):
+        client.get("a")
+    if "no outcome within" in str(failure.value):
+        raise KnownIssueError(f"the error is {failure.value!r}, expected one before the timeout")
 
 
 @pytest.mark.parametrize("roles", [[], ["epochkv:admin"], ["epochkv:member?read=a"], ["epochkv:member"] * 2])
