@@ -93,3 +93,9 @@ These have TLS, and a flood of 20 s at four times a fixed rate. They preceded th
 | Their named constants | 35 | 32 | 34: `queryStride`, `maxWindowFactor` and `silentSize` came, and `BackgroundRoundDivisor` went. |
 
 The write budget lost its exception for overload, and gained two constants. Background work and the test for a lost request gained one each. So this made the design work, and no smaller.
+
+## A flood of queries on a busy machine
+
+`TestFloodOfRouteRequestsDoesNotCostAnotherTenantItsLeases` failed once beside a compilation. A query counted as one small request, so each event loop passed on 4,096 of them,
+and the shards are suspended while the node looks up routes. A query now counts 16 times in a round. With seven copies of the test at once on 32 cores, `5e3b1cbf` and the build before this change
+failed all seven, and this build none. With twelve copies, all still fail. No other factor was tried.

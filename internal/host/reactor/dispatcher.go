@@ -18,6 +18,8 @@ const (
 	maxRoundCost = 1024
 	// backgroundRoundCost is what a round takes of background requests once no other waits.
 	backgroundRoundCost = 32
+	// queryCostFactor shortens the rounds of queries, because all shards are suspended while the node looks up routes.
+	queryCostFactor = 16
 	// maxDispatchedCost bounds the requests of one event loop in the strands, which take them in order.
 	maxDispatchedCost = 4 * maxRoundCost
 	// maxConnectionBytes is the size of a connection's queued requests above which it is not read. With less, one client's
@@ -144,6 +146,9 @@ func (d *dispatcher) takeRound() *input {
 	totalCost, expiredCount := 0, uint64(0)
 	for d.queue.StartRound(backgroundRoundCost); totalCost < maxRoundCost && d.queue.CanContinueRound(); {
 		request, cost := d.queue.Pop(now)
+		if request.IsQuery {
+			cost *= queryCostFactor
+		}
 		f, client := request.Value, request.Value.connection
 		switch {
 		case cost == 0:
