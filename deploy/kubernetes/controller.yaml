@@ -57,7 +57,7 @@ spec:
             matchLabels: {app: epochkv-controller}
       containers:
         - name: epochkv
-          image: epochkv
+          image: epochkv:0.4.0
           args:
             - controller
             - --listen=:7406

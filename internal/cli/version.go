@@ -9,18 +9,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 type buildInfo struct {
-	Version         string `json:"version"`
+	Version string `json:"version"`
+	// Build is the module version that Go derives from the commit, or "(devel)".
+	Build           string `json:"build"`
 	GoVersion       string `json:"go_version"`
 	ProtocolVersion int    `json:"protocol_version"`
 }
 
 func getBuildInfo() buildInfo {
-	result := buildInfo{Version: "(devel)", GoVersion: runtime.Version(), ProtocolVersion: api.MaxProtocolVersion}
+	result := buildInfo{Version: ids.Release, Build: "(devel)", GoVersion: runtime.Version(), ProtocolVersion: api.MaxProtocolVersion}
 	if info, exists := debug.ReadBuildInfo(); exists && info.Main.Version != "" {
-		result.Version = info.Main.Version
+		result.Build = info.Main.Version
 	}
 	return result
 }
@@ -34,7 +37,7 @@ func newVersionCommand(g *globals) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			info := getBuildInfo()
 			return g.printResult(command, info, func(output io.Writer) {
-				fmt.Fprintf(output, "epochkv %s (protocol %d, %s)\n", info.Version, info.ProtocolVersion, info.GoVersion)
+				fmt.Fprintf(output, "epochkv %s (protocol %d, %s, build %s)\n", info.Version, info.ProtocolVersion, info.GoVersion, info.Build)
 			})
 		},
 	}

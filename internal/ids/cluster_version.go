@@ -11,7 +11,7 @@ const (
 	ClusterVersion2 ClusterVersion = 2
 	// ClusterVersion3 is the version of release 0.3.0.
 	ClusterVersion3 ClusterVersion = 3
-	// ClusterVersion4 is the version of this release.
+	// ClusterVersion4 is the version of release 0.4.0.
 	ClusterVersion4 ClusterVersion = 4
 
 	// MinClusterVersion is the lowest version at which this binary serves. It migrates a cluster that is below it.
@@ -21,6 +21,9 @@ const (
 	// MaxClusterVersion is the highest version that this binary supports, and the version of a new cluster.
 	MaxClusterVersion = ClusterVersion4
 )
+
+// Release names this release. deploy/build reads it for the names of the packages.
+const Release = "0.4.0"
 
 // OldestSupportedRelease is the first release that supports MinClusterVersion.
 const OldestSupportedRelease = "0.3.0"

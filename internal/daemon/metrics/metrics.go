@@ -15,6 +15,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/daemon/etcdapi"
 	"github.com/epochkv/epochkv/internal/host/reactor"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 const (
@@ -122,9 +123,9 @@ func (w writer) writeDatagramStats(stats reactor.DatagramStats) {
 }
 
 func (w writer) writeBuildInfo() {
-	labels := prometheus.Labels{"version": "", "protocol_version": strconv.Itoa(api.MaxProtocolVersion)}
+	labels := prometheus.Labels{"version": ids.Release, "build": "", "protocol_version": strconv.Itoa(api.MaxProtocolVersion)}
 	if info, exists := debug.ReadBuildInfo(); exists {
-		labels["version"] = info.Main.Version
+		labels["build"] = info.Main.Version
 	}
 	w <- prometheus.MustNewConstMetric(describe("build_info", "Always 1. The labels identify the binary.", labels), prometheus.GaugeValue, 1)
 }
