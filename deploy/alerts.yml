@@ -143,10 +143,11 @@ groups:
         expr: |
           rate(epochkv_responses_total{status="overloaded"}[2m])
           / ignoring (status) sum without (status) (rate(epochkv_responses_total[2m])) > 0.01
+          or avg_over_time(epochkv_overloaded[2m]) >= 0.5
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A node rejects over 1% of its requests as overload.
+          summary: A node lacks CPU time, or rejects over 1% of its requests as overload.
           runbook: docs/operations/runbooks.md#epochkvoverloaded
 
       - alert: EpochkvLeasesEnding

@@ -179,10 +179,13 @@ tests:
       - {series: 'epochkv_responses_total{instance="good", status="overloaded"}', values: '0+5x30'}
       - {series: 'epochkv_responses_total{instance="bad", status="ok"}', values: '0+1000x30'}
       - {series: 'epochkv_responses_total{instance="good", status="ok"}', values: '0+1000x30'}
+      - {series: 'epochkv_overloaded{instance="starved"}', values: '1x30'}
+      - {series: 'epochkv_overloaded{instance="good"}', values: '0x17 1 0x12'}
     promql_expr_test:
       - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvOverloaded", alertstate="firing"})
         eval_time: 20m
         exp_samples:
+          - {labels: '{instance="starved"}', value: 1}
           - {labels: '{instance="bad"}', value: 1}
 
   - interval: 1m
