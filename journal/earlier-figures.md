@@ -134,3 +134,21 @@ second `646365ab` with [a patch](bugs/emptied-former-member-joins-a-former-owner
 | Failed operations | 187,380, 38,054, 0, 0 | 0 | 0 | 0 |
 
 CPU time follows steal time more than the code. The medians of all seven runs are 16.9 and 16.4 µs, and the quietest pair has the new code 0.9% higher. So no cost shows, but one of 1% could hide.
+
+## The log and restarts in 0.2.0
+
+Measured on a 32-core AMD EPYC KVM guest with ext4 on a virtual disk, while other programs ran, on release 0.2.0. Ranges cover two runs.
+The restarts are one run each on an idle guest, with the snapshots in the page cache.
+
+| Measure | Result |
+|---|---|
+| Commit of 1 KB, p50, with 1 / 3 / 48 logs on the disk | 0.12 to 0.17 / 0.24 to 0.26 / 1.8 to 1.9 ms |
+| Throughput of one log, with commits of 64 KB / 1 MB | 240 to 330 / 970 to 1,350 MB/s |
+| Restart of a node on 4 cores with 225 MB / 1.5 GB of data and 1 / 2 GB of log, until three copies are current | 1.4 / 2.4 s |
+
+```sh
+go test ./internal/storage/wal -run '^$' -bench 'Commit/records=1$' -benchtime 2000x    # also records=64 with 300x, and 1024 with 60x
+bench/tails usual records
+```
+
+Nodes that were filled to a quota of 256 MiB peaked at 392 MiB resident with 8-byte values, and at 352 MiB with 2,000-byte values.
