@@ -29,6 +29,8 @@ type globals struct {
 	clusterID          clusterIDFlag
 	isSingleConnection bool
 	isUnordered        bool
+	// ownsProcess is true under Main, and false under Run.
+	ownsProcess bool
 }
 
 // connectionSettings tells a client or an administrative client how to reach the cluster.

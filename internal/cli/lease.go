@@ -25,7 +25,7 @@ its last renewal. Each holder of a key has a higher token than the one before.
 To hold a lease while a program runs, use 'epochkv lock'.`,
 	}
 	command.AddCommand(newLeaseAcquireCommand(g), newLeaseRenewCommand(g), newLeaseReleaseCommand(g),
-		newLeaseGetCommand(g), withHeapHeadroom(newLeaseListCommand(g)), newLeaseHistoryCommand(g), newLeaseRevokeCommand(g),
+		newLeaseGetCommand(g), g.withHeapHeadroom(newLeaseListCommand(g)), newLeaseHistoryCommand(g), newLeaseRevokeCommand(g),
 		newLeaseTransferCommand(g), newLeaseClaimCommand(g), newLeaseShortenDelayCommand(g))
 	return command
 }

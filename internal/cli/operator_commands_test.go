@@ -41,7 +41,11 @@ func TestBulkCommandsSelectByHolderAndPrefix(t *testing.T) {
 	for key, holder := range map[string]string{"jobs/a": "w1", "jobs/b": "w10", "jobs/c": "w1", "other": "w1"} {
 		operations = append(operations, client.OpAcquire(key, holder, time.Hour, nil))
 	}
-	s.Client.Batch(t.Context(), append(operations, client.OpPut("plain", nil))...)
+	for index, result := range s.Client.Batch(t.Context(), append(operations, client.OpPut("plain", nil))...) {
+		if result.Err != nil {
+			t.Fatalf("operation %d: %v", index, result.Err)
+		}
+	}
 	s.environment["EPOCHKV_HOLDER"], s.environment["EPOCHKV_PREFIX"] = "w1", "true"
 	s.expectMatch(2, "lease revoke", "missing KEY")
 	s.expectMatch(4, "delete jobs/", "not found")

@@ -30,15 +30,15 @@ Exit status: 0 success; 1 error, certainly not applied; 2 usage; 3 condition fai
 // listCommands returns the top-level commands.
 func listCommands(g *globals) []*cobra.Command {
 	return []*cobra.Command{
-		withHeapHeadroom(newGetCommand(g)),
-		withHeapHeadroom(newPutCommand(g)),
+		g.withHeapHeadroom(newGetCommand(g)),
+		g.withHeapHeadroom(newPutCommand(g)),
 		newDeleteCommand(g),
 		newLeaseCommand(g),
 		newSessionCommand(g),
 		newFenceCommand(g),
-		withHeapHeadroom(newListCommand(g)),
-		withHeapHeadroom(newWatchCommand(g)),
-		withHeapHeadroom(newTxnCommand(g)),
+		g.withHeapHeadroom(newListCommand(g)),
+		g.withHeapHeadroom(newWatchCommand(g)),
+		g.withHeapHeadroom(newTxnCommand(g)),
 		newLockCommand(g),
 		newLockSubprocessCommand(),
 		newBootstrapCommand(g),
@@ -64,9 +64,16 @@ func listCommands(g *globals) []*cobra.Command {
 }
 
 // withHeapHeadroom lets command handle a large value without a garbage collection, whose start takes milliseconds.
-func withHeapHeadroom(command *cobra.Command) *cobra.Command {
-	command.PreRun = func(command *cobra.Command, _ []string) { daemon.TuneGarbageCollector(command.Context()) }
+func (g *globals) withHeapHeadroom(command *cobra.Command) *cobra.Command {
+	command.PreRun = func(command *cobra.Command, _ []string) { g.tuneGarbageCollector(command.Context()) }
 	return command
+}
+
+// tuneGarbageCollector leaves the collector alone if the process runs other code too. See journal/unreliable-tests.md.
+func (g *globals) tuneGarbageCollector(ctx context.Context) {
+	if g.ownsProcess {
+		daemon.TuneGarbageCollector(ctx)
+	}
 }
 
 // signalError is the cause of a context that a signal has cancelled. That of signal.NotifyContext hides the signal.
@@ -95,18 +102,23 @@ func Main() int {
 		cancel(signalError{<-received})
 		signal.Stop(received)
 	}()
-	return Run(ctx, os.Args[1:], os.LookupEnv, os.Stdin, os.Stdout, os.Stderr)
+	return executeCommand(ctx, newRootCommand(&globals{ownsProcess: true}, os.LookupEnv), os.Args[1:])
 }
 
-// Run runs one command line, without the program's name, and returns its exit status.
+// Run runs one command line, without the program's name, beside other work of the process. It returns the exit status.
 func Run(ctx context.Context, arguments []string, lookupEnv func(string) (string, bool),
 	stdin io.Reader, stdout, stderr io.Writer,
 ) int {
-	root := newRootCommand(lookupEnv)
-	root.SetArgs(arguments)
+	root := newRootCommand(&globals{}, lookupEnv)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
+	return executeCommand(ctx, root, arguments)
+}
+
+func executeCommand(ctx context.Context, root *cobra.Command, arguments []string) int {
+	root.SetArgs(arguments)
+	stderr := root.ErrOrStderr()
 	hasStarted := false
 	prepareCommands(root, &hasStarted)
 
@@ -127,8 +139,7 @@ func Run(ctx context.Context, arguments []string, lookupEnv func(string) (string
 	return status
 }
 
-func newRootCommand(lookupEnv func(string) (string, bool)) *cobra.Command {
-	g := &globals{}
+func newRootCommand(g *globals, lookupEnv func(string) (string, bool)) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "epochkv",
 		Short:         "A replicated key-value store for leases, locks and ownership",

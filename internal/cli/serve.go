@@ -180,7 +180,7 @@ func (f *serverFlags) run(command *cobra.Command, g *globals, start func() (*dae
 }
 
 func (f *serverFlags) runDaemon(ctx context.Context, g *globals, start func() (*daemon.Daemon, error)) error {
-	daemon.TuneGarbageCollector(ctx)
+	g.tuneGarbageCollector(ctx)
 	daemon.ReserveProcessors(f.settings.EventLoopCount)
 	if g.tlsDirectory != "" {
 		var err error
