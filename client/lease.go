@@ -31,6 +31,10 @@ type LeaseOptions struct {
 	// Permits, if not 0, makes the key a semaphore with up to that many holders. Holders with different counts
 	// exclude each other.
 	Permits int
+	// WithdrawalTimeout is the time for which a cancelled acquisition waits until it has left the queue or released its
+	// grant. The default is 500 ms. It then returns ErrUnknown, and the withdrawal continues until Close, so a process
+	// that exits after the cancellation needs more.
+	WithdrawalTimeout time.Duration
 }
 
 // fill sets the fields of coreOptions that o describes. c is the Client that will hold the lease.
@@ -38,13 +42,15 @@ func (o *LeaseOptions) fill(c *Client, coreOptions *clientcore.LeaseOptions) err
 	switch {
 	case o.Permits < 0 || o.Permits >= api.SharedPermitCount || o.Permits != 0 && o.Shared:
 		return fmt.Errorf("%w: Permits is %d and Shared is %t, expected at most one of a positive count and Shared", ErrInvalid, o.Permits, o.Shared)
+	case o.WithdrawalTimeout < 0:
+		return fmt.Errorf("%w: WithdrawalTimeout %v is negative", ErrInvalid, o.WithdrawalTimeout)
 	case o.Session != nil && o.Session.lease.client != c:
 		return fmt.Errorf("%w: session %q belongs to another Client", ErrInvalid, o.Session.Key())
 	case o.Session != nil && o.Session.Err() != nil:
 		return fmt.Errorf("session %q: %w", o.Session.Key(), o.Session.Err())
 	}
 	coreOptions.Holder, coreOptions.Value = []byte(cmp.Or(o.Holder, getDefaultHolder())), bytes.Clone(o.Value)
-	coreOptions.TTL = cmp.Or(o.TTL, api.DefaultTTL)
+	coreOptions.TTL, coreOptions.WithdrawalTimeout = cmp.Or(o.TTL, api.DefaultTTL), o.WithdrawalTimeout
 	if coreOptions.PermitCount |= uint32(o.Permits); o.Shared {
 		coreOptions.PermitCount = api.SharedPermitCount
 	}

@@ -46,6 +46,10 @@ const releaseGracePeriod = 250 * time.Millisecond
 // acknowledgementTimeout limits the release of a lost lease, whose handle no longer has a deadline.
 const acknowledgementTimeout = time.Second
 
+// maxWithdrawalTimeout limits the wait to leave the queue, which the process's exit would abort. It covers a failover or a slow
+// fsync, and is below the 10 s after which a container runtime sends SIGKILL.
+const maxWithdrawalTimeout = 5 * time.Second
+
 // minFreeLockWait leaves time to acquire a free lock if --wait is shorter than a round trip.
 const minFreeLockWait = time.Second
 
@@ -100,7 +104,7 @@ func newLockSubprocessCommand() *cobra.Command {
 
 // isLockProcess reports whether arguments select lock or one of its subprocesses.
 func isLockProcess(arguments []string) bool {
-	command, _, err := newRootCommand(os.LookupEnv).Find(arguments)
+	command, _, err := newRootCommand(&globals{}, os.LookupEnv).Find(arguments)
 	return err == nil && (command.Name() == "lock" || command.Name() == lockexec.SubprocessArgument)
 }
 
@@ -127,6 +131,7 @@ func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string,
 	signals, stopSignals := lockexec.CatchSignals()
 	defer stopSignals()
 	waitCtx, stopWait := signal.NotifyContext(command.Context(), lockexec.ListSignals()...)
+	flags.options.WithdrawalTimeout = min(g.timeout, maxWithdrawalTimeout)
 	stopReaping := lockexec.ReapOrphans()
 	lease, err := takeLock(waitCtx, store, key, flags)
 	stopReaping()

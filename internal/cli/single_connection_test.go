@@ -7,17 +7,24 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 )
 
 // tunnel forwards connections to one address, and records the responses.
 type tunnel struct {
 	mutex     sync.Mutex
 	responses []byte
+	// stallMarker, if set, delays by a second the first response after one that contains it.
+	stallMarker []byte
 }
 
 func (t *tunnel) Write(data []byte) (int, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.stallMarker != nil && bytes.Contains(t.responses, t.stallMarker) {
+		t.stallMarker = nil
+		time.Sleep(time.Second)
+	}
 	t.responses = append(t.responses, data...)
 	return len(data), nil
 }
@@ -44,25 +51,32 @@ func (t *tunnel) forwardConnection(accepted net.Conn, address string) {
 }
 
 // useTunnel makes the commands of s reach only its first node.
-func (s *shell) useTunnel() *tunnel {
+func (s *shell) useTunnel(started *tunnel) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		s.t.Fatal(err)
 	}
 	s.t.Cleanup(func() { listener.Close() })
-	started, address := &tunnel{}, s.ListEndpoints()[0]
+	address := s.ListEndpoints()[0]
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
 			go started.forwardConnection(accepted, address)
 		}
 	}()
 	s.environment["EPOCHKV_ENDPOINTS"], s.environment["EPOCHKV_SINGLE_CONNECTION"] = listener.Addr().String(), "true"
-	return started
+}
+
+func TestLockLeavesTheQueueThroughAStallOfOneSecond(t *testing.T) {
+	s := newShell(t)
+	s.run(0, "", "lease", "acquire", "k", "--holder", "first-holder", "--ttl", "1h")
+	s.useTunnel(&tunnel{stallMarker: []byte("first-holder")}) // lock reads the key before it enqueues.
+	s.expectMatch(3, "lock k --wait 50ms -- true", "not free within")
 }
 
 func TestCommandsWorkThroughOneTunnel(t *testing.T) {
 	s := newShell(t)
-	recorder := s.useTunnel()
+	recorder := &tunnel{}
+	s.useTunnel(recorder)
 	expectInTunnel := func(expected string, arguments ...string) {
 		t.Helper()
 		recorder.takeResponses()
@@ -85,7 +99,7 @@ func TestCommandsWorkThroughOneTunnel(t *testing.T) {
 	s.run(0, "", "backup", path)
 	t.Run("restore", func(t *testing.T) {
 		target := newShell(t)
-		target.useTunnel()
+		target.useTunnel(&tunnel{})
 		target.run(0, "", "restore", path, "--test-copy")
 		expectText(t, target.run(0, "", "get", "a"), "value of a")
 	})

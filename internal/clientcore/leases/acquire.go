@@ -2,6 +2,7 @@ package leases
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -15,8 +16,8 @@ import (
 const (
 	// longPollWait is the wait_ms of LOCK_WAIT. It bounds the time to notice a silent owner.
 	longPollWait = 2 * time.Second
-	// withdrawalTimeout bounds the time for which a cancelled Acquisition delays its callback to give back what it got.
-	withdrawalTimeout = 500 * time.Millisecond
+	// defaultWithdrawalTimeout applies if LeaseOptions.WithdrawalTimeout is 0.
+	defaultWithdrawalTimeout = 500 * time.Millisecond
 )
 
 // LeaseOptions describes a lease to acquire.
@@ -44,6 +45,8 @@ type LeaseOptions struct {
 	Claims bool
 	// Token, if not 0, is that of a lease that the caller has. The Acquisition only renews it, and never gives it back.
 	Token uint64
+	// WithdrawalTimeout bounds the time for which a cancelled Acquisition delays its callback to give back what it got.
+	WithdrawalTimeout time.Duration
 }
 
 // isKeyed reports whether another Acquisition can have the same ticket. This one then neither gives it back, which
@@ -89,7 +92,7 @@ func (m *Manager) Acquire(options LeaseOptions, onDone func(*Lease, calls.Result
 }
 
 // Cancel ends the Acquisition with cause, unless it has ended. It gives back any ticket or grant, and calls onDone
-// when that is done or after withdrawalTimeout. The error is an UnknownError if the lease may have been granted, or may still be.
+// when that is done or after WithdrawalTimeout. The error is an UnknownError if the lease may have been granted, or may still be.
 func (a *Acquisition) Cancel(cause error) {
 	if a.cause == nil && a.onDone != nil {
 		a.cause = cause
@@ -267,7 +270,7 @@ func (a *Acquisition) withdraw(result calls.Result) {
 		m.calls.Abandon(a.call)
 		a.finish(nil, calls.Result{Err: &failure.UnknownError{Cause: fmt.Errorf("%w; the lease may be taken until its TTL ends", cause)}})
 	})
-	m.scheduler.SetTimer(&a.timer, m.scheduler.Now()+withdrawalTimeout)
+	m.scheduler.SetTimer(&a.timer, m.scheduler.Now()+cmp.Or(a.options.WithdrawalTimeout, defaultWithdrawalTimeout))
 	handleEnd := func(last calls.Result) {
 		if last.Response != nil && failure.IsOutcome(last.Response.Status) {
 			a.finish(nil, calls.Result{Err: cause})
