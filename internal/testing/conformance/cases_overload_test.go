@@ -31,18 +31,22 @@ func runOverload(r *run) {
 
 	// Over UDP a rejection can be lost, so one obeyed pause suffices.
 	const pauseCount = 2
-	attemptCount := 0
-	puts = c.intercept(&interceptor{onRequest: func(a attempt) *api.Response {
-		if attemptCount++; attemptCount > pauseCount {
-			return nil
-		}
-		return &api.Response{CallId: a.CallId, Status: api.Status_STATUS_OVERLOADED, RetryAfterMs: uint32(pause.Milliseconds())}
-	}}, api.Operation_OPERATION_PUT)
-	c.requireSuccess(command{Op: "put", Key: key, Value: "after pauses"})
-	attempts = puts.listAttempts()
-	delay := attempts[len(attempts)-1].arrivedAt - attempts[0].arrivedAt
-	r.require(delay >= pause, "%d retries took %v after a retry_after_ms of %v", pauseCount, delay, pause)
+	requirePause := func(operation api.Operation, waitForSuccess func()) {
+		attemptCount := 0
+		rejector := c.intercept(&interceptor{onRequest: func(a attempt) *api.Response {
+			if attemptCount++; attemptCount > pauseCount {
+				return nil
+			}
+			return &api.Response{CallId: a.CallId, Status: api.Status_STATUS_OVERLOADED, RetryAfterMs: uint32(pause.Milliseconds())}
+		}}, operation)
+		waitForSuccess()
+		attempts := rejector.listAttempts()
+		delay := attempts[len(attempts)-1].arrivedAt - attempts[0].arrivedAt
+		r.require(delay >= pause, "%v: %d retries took %v after a retry_after_ms of %v", operation, pauseCount, delay, pause)
+	}
+	requirePause(api.Operation_OPERATION_PUT, func() { c.requireSuccess(command{Op: "put", Key: key, Value: "after pauses"}) })
 	c.requireValue(key, "after pauses")
+	requirePause(api.Operation_OPERATION_LEASE_RENEW, func() { r.waitForRenewals(c.acquire(keptTTL, command{Key: "lock"})) })
 }
 
 // runWindow gives calls a small window and a long round trip, so that their backlog would outlast a lease.

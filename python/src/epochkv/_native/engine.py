@@ -247,6 +247,8 @@ class Engine:
             if call.queue_index != RENEWAL_QUEUE:
                 self.expire_call(call)
         elif status == protocol.STATUS_OVERLOADED:
+            if call.queue_index == RENEWAL_QUEUE:  # The node's pause holds back only the other queues.
+                call.retry_time = max(call.retry_time, now + response.retry_after_ms / 1000)
             if request.allow_forwarding and call.failure_count > 2:
                 route.record_relay_failure(node, now)  # Each node has its own limits on relayed requests.
         elif route.is_current and status in (protocol.STATUS_REDIRECT, protocol.STATUS_IN_DOUBT):

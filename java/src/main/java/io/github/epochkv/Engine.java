@@ -307,7 +307,7 @@ final class Engine implements Pool.Listener {
             case REDIRECT, IN_DOUBT -> handleRedirect(call, response);
             case OVERLOADED -> {
                 call.route.getOwner().throttle.recordResponse(call, response);
-                backOff(call, call.request.hasPriority ? 0 : response.getPause());
+                backOff(call, response.getPause());
             }
             case OUTCOME_EXPIRED -> {
                 if (call.isInDoubt) {
