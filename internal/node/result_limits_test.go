@@ -86,20 +86,22 @@ func TestTransactionResultsAreBoundedForTheWholeNode(t *testing.T) {
 	}
 }
 
-func TestRetryOfALargeTransactionIsAnsweredAboveTheNodeLimit(t *testing.T) {
-	// Each partition stores 20 MiB of results, which is within its own limit.
+func TestRetryOfALargeTransactionIsUnknownOnlyAboveTheNodeLimit(t *testing.T) {
+	// Each partition stores 20 MiB of results, which is within its own limit. The node's limit depends on its unused quota.
 	const partitionCount, transactionCount = 4, 80
-	owner := newResultOwner(t, partitionCount, 1<<30)
-	retry := owner.commitLargeRead(0, nil)
-	for sequence := 1; sequence < transactionCount; sequence++ {
-		owner.commitLargeRead(sequence, nil)
-	}
-	retry.IsRetry = true
-	var response api.Response
-	if owner.evaluators[0].Evaluate(retry, &response, kv.CallRef{}, 0, true).Entry != nil {
-		t.Fatal("the retry has an entry, expected it to apply nothing")
-	}
-	if response.Status != api.Status_STATUS_OK {
-		t.Errorf("an immediate retry has status %v, expected OK", response.Status)
+	for quotaBytes, expected := range map[int64]api.Status{1 << 30: api.Status_STATUS_OK, 32 << 20: api.Status_STATUS_OUTCOME_EXPIRED} {
+		owner := newResultOwner(t, partitionCount, quotaBytes)
+		retry := owner.commitLargeRead(0, nil)
+		for sequence := 1; sequence < transactionCount; sequence++ {
+			owner.commitLargeRead(sequence, nil)
+		}
+		retry.IsRetry = true
+		var response api.Response
+		if owner.evaluators[0].Evaluate(retry, &response, kv.CallRef{}, 0, true).Entry != nil {
+			t.Fatalf("quotaBytes %d: the retry has an entry, expected it to apply nothing", quotaBytes)
+		}
+		if response.Status != expected {
+			t.Errorf("quotaBytes %d: an immediate retry has status %v, expected %v", quotaBytes, response.Status, expected)
+		}
 	}
 }

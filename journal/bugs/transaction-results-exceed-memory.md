@@ -27,7 +27,7 @@ read 256 KiB, 20 of 20 resolutions of another client were answered, and none wit
 ## Cost
 
 Under such a load, the retry of a transaction with results of the evicted size class is unknown sooner than after 20 s, whoever sent it.
-That is open: `TestRetryOfALargeTransactionIsAnsweredAboveTheNodeLimit`.
+That is [a documented limit](../outcome-budget.md#what-remains): `TestRetryOfALargeTransactionIsUnknownOnlyAboveTheNodeLimit`.
 
 ## What failed
 

@@ -22,6 +22,18 @@ func TestStragglerHandsOverAThirdAndGetsItBackSlowly(t *testing.T) {
 	}
 }
 
+func TestFirstOfEqualNodesToOverloadIsNotSlow(t *testing.T) {
+	c := newLoadedCluster(t)
+	n := c.nodes[0]
+	n.setSpeed(overloaded, 1000)
+	for second := range 60 {
+		c.run(time.Second)
+		if slowCount, ownedCount := c.leader.GetStats().SlowNodeCount, len(n.listOwned()); slowCount != 0 || ownedCount == 0 {
+			t.Fatalf("after %d s, SlowNodeCount is %d and the node owns %d partitions, expected 0 and at least 1", second+1, slowCount, ownedCount)
+		}
+	}
+}
+
 func TestStragglerKeepsAPartitionThatWouldSaturateAnyNode(t *testing.T) {
 	c := newLoadedCluster(t)
 	n := c.nodes[0]

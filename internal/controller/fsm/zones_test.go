@@ -147,6 +147,30 @@ func TestBadLinksChangeNoOwnerIfLoadExplainsThemOrAllHaveThem(t *testing.T) {
 	}
 }
 
+// An overload with a sustained delay makes the zone's nodes stragglers, which hand over a share at a time.
+func TestBadLinksOfAnOverloadedZoneCauseNoFurtherHandover(t *testing.T) {
+	listOwnedCounts := func(hasBadLinks bool) (counts []int) {
+		c := newZonedCluster(t)
+		if hasBadLinks {
+			c.degradeLinks(c.listZone("z1"), c.nodes, lossyLink)
+		}
+		for _, n := range c.listZone("z1") {
+			n.setSpeed(overloaded, 1000)
+		}
+		for range 20 {
+			c.run(time.Second)
+			if count := c.leader.GetStats().SlowNodeCount; count != 0 {
+				t.Fatalf("SlowNodeCount is %d with hasBadLinks %t, expected 0", count, hasBadLinks)
+			}
+			counts = append(counts, c.countOwnedIn("z1"))
+		}
+		return counts
+	}
+	if counts, expected := listOwnedCounts(true), listOwnedCounts(false); !slices.Equal(counts, expected) || counts[len(counts)-1] == 0 {
+		t.Errorf("z1 owns %v partitions in successive seconds, expected %v as without bad links, and never 0", counts, expected)
+	}
+}
+
 func TestLossyNodeHandsOver(t *testing.T) {
 	c := newLoadedCluster(t)
 	c.degradeLinks(c.nodes[:1], c.nodes[1:], lossyLink)

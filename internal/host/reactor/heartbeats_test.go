@@ -105,10 +105,18 @@ func TestServerWithTLSDiscardsAForgedHeartbeat(t *testing.T) {
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(host.TickInterval) {
 		count, reflectedCount := server.getDatagramStats().DiscardedCount, member.getDatagramStats().DiscardedCount
 		if count == 2 && reflectedCount == 1 {
-			return
+			break
 		}
 		if time.Now().After(deadline) {
 			t.Fatalf("%d forged and %d reflected heartbeats were discarded, expected 2 and 1", count, reflectedCount)
+		}
+	}
+	for _, receiver := range []testServer{server, member} {
+		receiver.Call(func() {}) // The process handles its queued input.
+		for len(receiver.messages) > 0 {
+			if <-receiver.messages == "forged" {
+				t.Errorf("the process at %s has received a forged heartbeat", receiver.address)
+			}
 		}
 	}
 }
