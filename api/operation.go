@@ -14,7 +14,7 @@ func (r *Request) IsWrite() bool {
 		Operation_OPERATION_LOCK_ENQUEUE, Operation_OPERATION_LOCK_REFRESH, Operation_OPERATION_LOCK_CANCEL,
 		Operation_OPERATION_RESOLVE, Operation_OPERATION_RAISE_VERSION, Operation_OPERATION_FENCE_RESET,
 		Operation_OPERATION_MARK_PREFIX, Operation_OPERATION_IDEMPOTENCY_RESTORE, Operation_OPERATION_SHORTEN_LEASE_DELAY,
-		Operation_OPERATION_NAMESPACE_WRITE, Operation_OPERATION_NAMESPACE_KEEP_ALIVE:
+		Operation_OPERATION_START_LEASE_DELAY, Operation_OPERATION_NAMESPACE_WRITE, Operation_OPERATION_NAMESPACE_KEEP_ALIVE:
 		return true
 	case Operation_OPERATION_TRANSACTION:
 		for _, operation := range r.Transaction.GetOperations() {
@@ -101,5 +101,6 @@ func (r *Request) IsRenewal() bool {
 // IsIntervention reports whether the request overrides a holder or changes the cluster, so that its actor is recorded.
 func (r *Request) IsIntervention() bool {
 	return r.Operation == Operation_OPERATION_LEASE_REVOKE || r.Operation == Operation_OPERATION_FENCE_RESET ||
-		r.Operation == Operation_OPERATION_SHORTEN_LEASE_DELAY || r.Operation == Operation_OPERATION_ADMIN
+		r.Operation == Operation_OPERATION_SHORTEN_LEASE_DELAY || r.Operation == Operation_OPERATION_START_LEASE_DELAY ||
+		r.Operation == Operation_OPERATION_ADMIN
 }

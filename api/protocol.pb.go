@@ -87,6 +87,9 @@ const (
 	// MARK_PREFIX counts as a write of each of the partition's keys with the prefix in key, for requests with is_ordered.
 	// It changes no key, and needs the administrator role.
 	Operation_OPERATION_MARK_PREFIX Operation = 26
+	// START_LEASE_DELAY starts a lease delay that an accepted loss has suspended. Its sender has revoked every session since
+	// the partition had after_version. It gets CONDITION_FAILED if the loss is later, and needs the administrator role.
+	Operation_OPERATION_START_LEASE_DELAY Operation = 27
 	// LEASE_TRANSFER ends the lease with token, and offers the key to holder under a higher token, in one step.
 	Operation_OPERATION_LEASE_TRANSFER Operation = 44
 	// LEASE_CLAIM takes the lease that a transfer has offered to holder, restarts its TTL, and returns its token.
@@ -128,6 +131,7 @@ var (
 		24: "OPERATION_IDEMPOTENCY_RESTORE",
 		25: "OPERATION_SHORTEN_LEASE_DELAY",
 		26: "OPERATION_MARK_PREFIX",
+		27: "OPERATION_START_LEASE_DELAY",
 		44: "OPERATION_LEASE_TRANSFER",
 		45: "OPERATION_LEASE_CLAIM",
 	}
@@ -164,6 +168,7 @@ var (
 		"OPERATION_IDEMPOTENCY_RESTORE":  24,
 		"OPERATION_SHORTEN_LEASE_DELAY":  25,
 		"OPERATION_MARK_PREFIX":          26,
+		"OPERATION_START_LEASE_DELAY":    27,
 		"OPERATION_LEASE_TRANSFER":       44,
 		"OPERATION_LEASE_CLAIM":          45,
 	}
@@ -807,6 +812,7 @@ type TransactionOperation struct {
 	SessionToken  uint64 `protobuf:"varint,151,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	Holder        []byte `protobuf:"bytes,156,opt,name=holder,proto3" json:"holder,omitempty"`
 	TtlMs         uint32 `protobuf:"varint,157,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	SessionProof  uint32 `protobuf:"varint,159,opt,name=session_proof,json=sessionProof,proto3" json:"session_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +899,13 @@ func (x *TransactionOperation) GetHolder() []byte {
 func (x *TransactionOperation) GetTtlMs() uint32 {
 	if x != nil {
 		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *TransactionOperation) GetSessionProof() uint32 {
+	if x != nil {
+		return x.SessionProof
 	}
 	return 0
 }
@@ -1009,7 +1022,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06absent\x18\x03 \x01(\bR\x06absent\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x04R\x05token\x12'\n" +
-	"\x05fence\x18\x05 \x01(\v2\x11.epochkv.v1.FenceR\x05fence\"\x91\x02\n" +
+	"\x05fence\x18\x05 \x01(\v2\x11.epochkv.v1.FenceR\x05fence\"\xb7\x02\n" +
 	"\x14TransactionOperation\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1019,11 +1032,12 @@ const file_api_protocol_proto_rawDesc = "" +
 	"sessionKey\x12$\n" +
 	"\rsession_token\x18\x97\x01 \x01(\x04R\fsessionToken\x12\x17\n" +
 	"\x06holder\x18\x9c\x01 \x01(\fR\x06holder\x12\x16\n" +
-	"\x06ttl_ms\x18\x9d\x01 \x01(\rR\x05ttlMsJ\x05\bn\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01\"\x8a\x01\n" +
+	"\x06ttl_ms\x18\x9d\x01 \x01(\rR\x05ttlMs\x12$\n" +
+	"\rsession_proof\x18\x9f\x01 \x01(\rR\fsessionProofJ\x05\bn\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01\"\x8a\x01\n" +
 	"\x05Event\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.epochkv.v1.EventTypeR\x04type\x12*\n" +
 	"\x06record\x18\x02 \x01(\v2\x12.epochkv.v1.RecordR\x06record\x12#\n" +
-	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\xa2\a\n" +
+	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\xc3\a\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_GET\x10\x01\x12\x11\n" +
@@ -1057,7 +1071,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x11OPERATION_TRAFFIC\x10\x17\x12!\n" +
 	"\x1dOPERATION_IDEMPOTENCY_RESTORE\x10\x18\x12!\n" +
 	"\x1dOPERATION_SHORTEN_LEASE_DELAY\x10\x19\x12\x19\n" +
-	"\x15OPERATION_MARK_PREFIX\x10\x1a\x12\x1c\n" +
+	"\x15OPERATION_MARK_PREFIX\x10\x1a\x12\x1f\n" +
+	"\x1bOPERATION_START_LEASE_DELAY\x10\x1b\x12\x1c\n" +
 	"\x18OPERATION_LEASE_TRANSFER\x10,\x12\x19\n" +
 	"\x15OPERATION_LEASE_CLAIM\x10-\"\x04\b$\x10'\"\x04\b)\x10+\"\x04\b<\x10?\"\x04\b\x14\x10\x14*\x9e\x03\n" +
 	"\x06Status\x12\r\n" +

@@ -183,6 +183,7 @@ func (m *TransactionOperation) CloneVT() *TransactionOperation {
 	r.Token = m.Token
 	r.SessionToken = m.SessionToken
 	r.TtlMs = m.TtlMs
+	r.SessionProof = m.SessionProof
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -459,6 +460,9 @@ func (this *TransactionOperation) EqualVT(that *TransactionOperation) bool {
 		return false
 	}
 	if this.TtlMs != that.TtlMs {
+		return false
+	}
+	if this.SessionProof != that.SessionProof {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -918,6 +922,13 @@ func (m *TransactionOperation) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SessionProof != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionProof))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.TtlMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TtlMs))
 		i--
@@ -1225,6 +1236,9 @@ func (m *TransactionOperation) SizeVT() (n int) {
 	}
 	if m.TtlMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TtlMs))
+	}
+	if m.SessionProof != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionProof))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2506,6 +2520,25 @@ func (m *TransactionOperation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TtlMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 159:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionProof", wireType)
+			}
+			m.SessionProof = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionProof |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3885,6 +3918,25 @@ func (m *TransactionOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TtlMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 159:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionProof", wireType)
+			}
+			m.SessionProof = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionProof |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -186,6 +186,8 @@ type Request struct {
 	// with that session. In a LIST they select the attached records.
 	SessionKey   []byte `protobuf:"bytes,150,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
 	SessionToken uint64 `protobuf:"varint,151,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	// session_proof is required in an attachment. It is that of a Response about the session.
+	SessionProof uint32 `protobuf:"varint,159,opt,name=session_proof,json=sessionProof,proto3" json:"session_proof,omitempty"`
 	// permit_count makes an acquisition share its key with others that have the same count, up to that many holders.
 	// Readers have 2^32 - 1.
 	PermitCount uint32 `protobuf:"varint,152,opt,name=permit_count,json=permitCount,proto3" json:"permit_count,omitempty"`
@@ -569,6 +571,13 @@ func (x *Request) GetSessionToken() uint64 {
 	return 0
 }
 
+func (x *Request) GetSessionProof() uint32 {
+	if x != nil {
+		return x.SessionProof
+	}
+	return 0
+}
+
 func (x *Request) GetPermitCount() uint32 {
 	if x != nil {
 		return x.PermitCount
@@ -676,6 +685,8 @@ type Response struct {
 	HolderCount  uint32 `protobuf:"varint,153,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
 	IsSession    bool   `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
 	IsOffered    bool   `protobuf:"varint,155,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
+	// session_proof comes with is_session. It is opaque, and lets the owner of any key check that this lease is a session.
+	SessionProof uint32 `protobuf:"varint,159,opt,name=session_proof,json=sessionProof,proto3" json:"session_proof,omitempty"`
 	// windows comes with the answer to PING. It has the window of each RequestClass, or is empty if all are 0.
 	Windows []uint32 `protobuf:"varint,111,rep,packed,name=windows,proto3" json:"windows,omitempty"`
 	// omitted_value_bytes is the size of a value that exceeds the request's max_value_bytes.
@@ -994,6 +1005,13 @@ func (x *Response) GetIsOffered() bool {
 	return false
 }
 
+func (x *Response) GetSessionProof() uint32 {
+	if x != nil {
+		return x.SessionProof
+	}
+	return 0
+}
+
 func (x *Response) GetWindows() []uint32 {
 	if x != nil {
 		return x.Windows
@@ -1013,7 +1031,7 @@ var File_api_request_proto protoreflect.FileDescriptor
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\xf8\x0e\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\x9e\x0f\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -1072,14 +1090,15 @@ const file_api_request_proto_rawDesc = "" +
 	"\x0frequested_class\x18n \x01(\x0e2\x18.epochkv.v1.RequestClassR\x0erequestedClass\x12 \n" +
 	"\vsession_key\x18\x96\x01 \x01(\fR\n" +
 	"sessionKey\x12$\n" +
-	"\rsession_token\x18\x97\x01 \x01(\x04R\fsessionToken\x12\"\n" +
+	"\rsession_token\x18\x97\x01 \x01(\x04R\fsessionToken\x12$\n" +
+	"\rsession_proof\x18\x9f\x01 \x01(\rR\fsessionProof\x12\"\n" +
 	"\fpermit_count\x18\x98\x01 \x01(\rR\vpermitCount\x12\x1e\n" +
 	"\n" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x15\n" +
 	"\x05actor\x18\x9e\x01 \x01(\tR\x05actor\x12\x1b\n" +
 	"\tqueued_ms\x18o \x01(\rR\bqueuedMs\x12&\n" +
 	"\x0fmax_value_bytes\x189 \x01(\rR\rmaxValueBytesB\x11\n" +
-	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xfd\f\n" +
+	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xa3\r\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -1127,7 +1146,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x1e\n" +
 	"\n" +
-	"is_offered\x18\x9b\x01 \x01(\bR\tisOffered\x12\x18\n" +
+	"is_offered\x18\x9b\x01 \x01(\bR\tisOffered\x12$\n" +
+	"\rsession_proof\x18\x9f\x01 \x01(\rR\fsessionProof\x12\x18\n" +
 	"\awindows\x18o \x03(\rR\awindows\x12.\n" +
 	"\x13omitted_value_bytes\x189 \x01(\rR\x11omittedValueBytesJ\x06\b\x83\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18J\x04\b#\x10$*\xcc\x01\n" +
 	"\bListKind\x12\x12\n" +

@@ -66,6 +66,7 @@ func (m *Request) CloneVT() *Request {
 	r.IsImmediate = m.IsImmediate
 	r.RequestedClass = m.RequestedClass
 	r.SessionToken = m.SessionToken
+	r.SessionProof = m.SessionProof
 	r.PermitCount = m.PermitCount
 	r.IsSession = m.IsSession
 	r.Actor = m.Actor
@@ -157,6 +158,7 @@ func (m *Response) CloneVT() *Response {
 	r.HolderCount = m.HolderCount
 	r.IsSession = m.IsSession
 	r.IsOffered = m.IsOffered
+	r.SessionProof = m.SessionProof
 	r.OmittedValueBytes = m.OmittedValueBytes
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -396,6 +398,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.Actor != that.Actor {
 		return false
 	}
+	if this.SessionProof != that.SessionProof {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -598,6 +603,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if this.IsOffered != that.IsOffered {
 		return false
 	}
+	if this.SessionProof != that.SessionProof {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -637,6 +645,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SessionProof != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionProof))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.Actor) > 0 {
 		i -= len(m.Actor)
@@ -1124,6 +1139,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SessionProof != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionProof))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.IsOffered {
 		i--
@@ -1683,6 +1705,9 @@ func (m *Request) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SessionProof != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionProof))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1845,6 +1870,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.IsOffered {
 		n += 3
+	}
+	if m.SessionProof != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionProof))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3044,6 +3072,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Actor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 159:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionProof", wireType)
+			}
+			m.SessionProof = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionProof |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4239,6 +4286,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOffered = bool(v != 0)
+		case 159:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionProof", wireType)
+			}
+			m.SessionProof = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionProof |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5441,6 +5507,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Actor = stringValue
 			iNdEx = postIndex
+		case 159:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionProof", wireType)
+			}
+			m.SessionProof = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionProof |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6628,6 +6713,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOffered = bool(v != 0)
+		case 159:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionProof", wireType)
+			}
+			m.SessionProof = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionProof |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

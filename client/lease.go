@@ -104,7 +104,7 @@ func (c *Client) WaitForGrant(ctx context.Context, request *api.Request) (token 
 	return c.waitForToken(ctx, string(request.Key), options,
 		clientcore.LeaseOptions{
 			IdempotencyKey: request.IdempotencyKey, Scope: request.Scope, SeenVersion: request.SeenVersion,
-			PermitCount: request.PermitCount, SessionKey: request.SessionKey, SessionToken: request.SessionToken,
+			PermitCount: request.PermitCount, SessionKey: request.SessionKey, SessionToken: request.SessionToken, SessionProof: request.SessionProof,
 		})
 }
 

@@ -95,6 +95,7 @@ func (o *Option) fill(request *api.Request) error {
 	request.PermitCount, request.IsSession = o.permitCount, o.isSession
 	if o.session != (sessionName{}) {
 		request.SessionKey, request.SessionToken, request.ClusterId = []byte(o.session.key), o.session.token, o.session.clusterID
+		request.SessionProof = o.session.proof
 	}
 	if o.hasIdempotencyKey {
 		request.IdempotencyKey = []byte(o.idempotencyKey)

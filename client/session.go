@@ -53,12 +53,13 @@ func (s *Session) Close(ctx context.Context) error { return s.lease.Release(ctx)
 
 // InSession makes the record of a put or an acquisition end with session. A later put without it keeps the record for good.
 func InSession(session *Session) Option {
-	return Option{session: sessionName{session.Key(), session.Token(), session.lease.ClusterID()}}
+	return Option{session: sessionName{session.Key(), session.Token(), session.lease.ClusterID(), session.lease.core.GetSessionProof()}}
 }
 
 type sessionName struct {
 	key              string
 	token, clusterID uint64
+	proof            uint32
 }
 
 // AsSession makes AcquireLease open a session, which its caller renews.
@@ -71,7 +72,7 @@ func (c *Client) FindSession(ctx context.Context, key string, token uint64) (Opt
 	if errors.Is(err, ErrNotFound) || err == nil && (response.Token != token || !response.IsSession) {
 		err = fmt.Errorf("%w: key %q has no session with token %d", ErrLeaseLost, key, token)
 	}
-	return Option{session: sessionName{key, token, response.GetClusterId()}}, err
+	return Option{session: sessionName{key, token, response.GetClusterId(), response.GetSessionProof()}}, err
 }
 
 // ListSessions is ListLeases for the leases that are sessions.

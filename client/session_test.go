@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
 )
@@ -122,5 +123,39 @@ func TestClaimWaitsForTheTransfer(t *testing.T) {
 	}
 	if _, err := cluster.Client.ResumeLease(ctx, "job", token, nil); !errors.Is(err, client.ErrLeaseLost) {
 		t.Errorf("ResumeLease with the old token: %v, expected %v", err, client.ErrLeaseLost)
+	}
+}
+
+// accept-loss revokes only sessions, so the holder of such a lease would rely on it after its loss.
+func TestKeyCannotBeAttachedToAnOrdinaryLease(t *testing.T) {
+	t.Parallel()
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	lease := mustSucceed[*client.Lease](t)(store.TryLock(ctx, "hosts/a", client.LeaseOptions{}))
+	session := mustSucceed[*client.Session](t)(store.OpenSession(ctx, "hosts/b", client.LeaseOptions{}))
+	read := func(key string) *api.Response {
+		return mustSucceed[*api.Response](t)(store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(key)}))
+	}
+	attach := func(key string, token uint64, proof uint32) [2]error {
+		operation := &api.TransactionOperation{
+			Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("jobs/2"), SessionKey: []byte(key), SessionToken: token, SessionProof: proof,
+		}
+		_, acquireErr := store.Do(ctx, &api.Request{
+			Operation: operation.Operation, Key: []byte("jobs/1"), SessionKey: operation.SessionKey, SessionToken: token, SessionProof: proof,
+		})
+		_, commitErr := store.Do(ctx, &api.Request{
+			Operation: api.Operation_OPERATION_TRANSACTION, Transaction: &api.Transaction{Operations: []*api.TransactionOperation{operation}},
+		})
+		return [2]error{acquireErr, commitErr}
+	}
+	sessionProof := read(session.Key()).SessionProof
+	for _, proof := range []uint32{read(lease.Key()).SessionProof, sessionProof} {
+		for _, err := range attach(lease.Key(), lease.Token(), proof) {
+			if !errors.Is(err, client.ErrInvalid) {
+				t.Errorf("attachment to an ordinary lease with proof %d: error %v, expected %v", proof, err, client.ErrInvalid)
+			}
+		}
+	}
+	if errs := attach(session.Key(), session.Token(), sessionProof); errs != [2]error{} {
+		t.Errorf("attachment to a session: errors %v, expected none", errs)
 	}
 }

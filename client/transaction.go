@@ -88,7 +88,7 @@ func (t *Transaction) getLast() *api.TransactionOperation {
 func (t *Transaction) attachLast(session *Session) *Transaction {
 	if session != nil {
 		t.getLast().SessionKey, t.getLast().SessionToken = []byte(session.Key()), session.Token()
-		t.clusterID = session.lease.ClusterID()
+		t.getLast().SessionProof, t.clusterID = session.lease.core.GetSessionProof(), session.lease.ClusterID()
 	}
 	return t
 }

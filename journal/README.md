@@ -58,6 +58,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Sessions](sessions.md)
 - [Semaphores, read locks and transfers](shared-locks.md)
 - [Sessions and shared locks on real processes](sessions-on-real-processes.md)
+- [Sessions and accepted losses](sessions-and-accepted-loss.md)
 - [Replayed acquisitions and renewals](replayed-leases.md)
 - [Renewals with idempotency keys at a quota](renewals-at-the-quota.md)
 - [Renewals during a mass expiry](mass-expiry.md)

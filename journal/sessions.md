@@ -33,7 +33,7 @@ A session can also end early. Its owner remembers who has asked in the last 20 t
 A slow check of each lease by its holder would double the cost of sessions. So only an immediate revocation is accepted, and the error names the session.
 
 **An accepted loss.** The partition can lose an attached lease whose session lives on, and no lease delay is long enough for that. Telling each holder to check again needs a write to every partition
-and a rule in every client. `accept-loss` revokes all sessions instead, [before it accepts the loss](sessions-on-real-processes.md#the-order-of-the-revocation). That is coarse, but the command is for disasters. It is why a session has a mark: the command must find them.
+and a rule in every client. `accept-loss` revokes all sessions instead, [before its lease delay starts](sessions-and-accepted-loss.md). That is coarse, but the command is for disasters. It is why a session has a mark: the command must find them.
 
 ## What I had wrong
 

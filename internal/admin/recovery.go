@@ -11,14 +11,6 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// CheckAcceptLoss returns the error with which the controller would reject AcceptLoss now.
-func (c *Client) CheckAcceptLoss(ctx context.Context, partition uint64, recovery *wire.Recovery, wait Wait) error {
-	recovery.WallTimeUs = time.Now().UnixMicro()
-	request := &wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: partition, Recovery: recovery, IsDryRun: true}}
-	_, err := c.callWithTimeout(ctx, request, wait.CallTimeout)
-	return err
-}
-
 // AcceptLoss restarts partition from what its remaining members hold, and returns once it serves.
 func (c *Client) AcceptLoss(ctx context.Context, partition uint64, recovery *wire.Recovery, wait Wait) (*wire.PartitionStatus, error) {
 	firstEpoch, err := c.getEpoch(ctx, partition, wait)

@@ -108,7 +108,8 @@ func newPartitionAcceptLossCommand(g *globals) *cobra.Command {
 Each member must be up or declared lost. The command is rejected if the partition can recover without loss.
 Versions jump to a number that comes from the clocks of the nodes, so no version or fencing token is issued again.
 The partition grants and renews no lease for --lease-delay, so that the holders of lost leases reach their deadlines.
-A lease in a session has no deadline of its own, so every session of the cluster is revoked first.`,
+A lease in a session has no deadline of its own, so that delay starts only after 'epochkv session revoke-all'.
+The command runs that too, unless another partition is still lost.`,
 		Example: "  epochkv partition accept-loss 6 --lease-delay 1m",
 		Args:    cobra.ExactArgs(1),
 		RunE: g.withPartitionID(func(command *cobra.Command, client *admin.Client, id uint64) error {
@@ -119,15 +120,13 @@ A lease in a session has no deadline of its own, so every session of the cluster
 			if _, err := g.getRecoverableStatus(command, client); err != nil {
 				return err
 			}
-			if err := client.CheckAcceptLoss(command.Context(), id, recovery, g.getWait(command)); err != nil {
-				return err
-			}
-			if err := g.endSessionsBeforeLoss(command, client, id); err != nil {
-				return err
-			}
 			partition, err := client.AcceptLoss(command.Context(), id, recovery, g.getWait(command))
 			if err == nil {
 				flags.warnOfVersionAheadOfClock(command)
+				if err := g.revokeSessionsAfterLoss(command, client); err != nil {
+					fmt.Fprintf(command.ErrOrStderr(), "warning: the loss is accepted, but its lease delay has not started: %v. "+
+						"Accept the loss of each other lost partition, or run `epochkv session revoke-all` once all serve\n", err)
+				}
 			}
 			return printPartition(command, g.printWriteResult, partition, err)
 		}),

@@ -1,12 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
-	"sync/atomic"
-	"time"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -14,14 +12,12 @@ import (
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/fanout"
+	"github.com/epochkv/epochkv/internal/sessions"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
-const (
-	// sessionRevocationConcurrency is the number of partitions whose sessions are revoked at a time.
-	sessionRevocationConcurrency = 64
-	// partitionPollInterval applies while a partition with sessions to revoke is unavailable.
-	partitionPollInterval = 200 * time.Millisecond
-)
+// sessionRevocationConcurrency is the number of partitions whose sessions are revoked at a time.
+const sessionRevocationConcurrency = 64
 
 func newSessionCommand(g *globals) *cobra.Command {
 	command := &cobra.Command{
@@ -95,100 +91,95 @@ func newSessionKeysCommand(g *globals) *cobra.Command {
 }
 
 func newSessionRevokeAllCommand(g *globals) *cobra.Command {
-	return &cobra.Command{
-		Use:     "revoke-all",
-		Short:   "Revoke every session, as accept-loss does",
+	var skipped []uint
+	command := &cobra.Command{
+		Use:   "revoke-all",
+		Short: "Revoke every session, and start the lease delay of each accepted loss",
+		Long: `Revoke every session, and then start the lease delay of each accepted loss. Every partition must serve.
+
+Use --skip-partitions only if those partitions hold no session. Otherwise a lost lease can get two holders.`,
 		Example: `  epochkv session revoke-all`,
 		Args:    cobra.NoArgs,
-		RunE: g.withClient(func(command *cobra.Command, store *client.Client, _ string) error {
-			count, err := revokeAllSessions(command.Context(), store, nil)
+		RunE: g.withAdminClient(func(command *cobra.Command, controller *admin.Client, _ []string) error {
+			count, err := g.revokeAllSessions(command, controller, skipped)
 			if err != nil {
 				return err
 			}
 			return g.printBulkResult(command, "revoked", client.BulkResult{RemovedCount: count})
 		}),
 	}
+	command.Flags().UintSliceVar(&skipped, "skip-partitions", nil, "`IDs` of unavailable partitions that hold no session")
+	ignoreEnvironment(command, "skip-partitions")
+	return command
 }
 
-// revokeAllSessions revokes the sessions of every partition but those in skipped, and returns their number.
-func revokeAllSessions(ctx context.Context, store *client.Client, skipped map[uint64]bool) (int, error) {
-	var count atomic.Int64
-	_, err := fanout.VisitPartitions(ctx, skippingRequester{store, skipped}, sessionRevocationConcurrency, func(send fanout.Sender) error {
-		for page := (&api.Response{HasMore: true}); page.HasMore; {
-			var err error
-			page, err = send(&api.Request{
-				Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_SESSIONS, KeysOnly: true, StartAfter: page.NextStartAfter,
-			})
-			if err != nil {
-				return err
-			}
-			var revocations []client.Operation
-			for _, session := range page.Records {
-				revocations = append(revocations, client.OpRevoke(string(session.Key), client.WithToken(session.Token)))
-			}
-			for _, result := range store.Batch(ctx, revocations...) {
-				if result.Err == nil {
-					count.Add(1)
-				} else if !errors.Is(result.Err, client.ErrLeaseLost) && !errors.Is(result.Err, client.ErrNotFound) {
-					return result.Err
-				}
-			}
+// revokeAllSessions also works if --endpoints names only members of the controller.
+func (g *globals) revokeAllSessions(command *cobra.Command, controller *admin.Client, skipped []uint) (count int, _ error) {
+	ctx, cancel := g.withTimeout(command)
+	defer cancel()
+	nodes, listErr := controller.ListNodes(ctx)
+	config, err := g.getClientConfig()
+	if err := cmp.Or(err, listErr); err != nil {
+		return 0, err
+	}
+	config.Endpoints = nil
+	for _, node := range nodes {
+		if !node.IsRemoved {
+			config.Endpoints = append(config.Endpoints, node.Address)
 		}
-		return nil
-	})
-	return int(count.Load()), err
+	}
+	store, err := client.New(config)
+	if err != nil {
+		return 0, err
+	}
+	defer store.Close()
+	return sessions.RevokeAll(skippingClient{command.Context(), store, skipped})
 }
 
-// skippingRequester answers the requests for some partitions with an empty response.
-type skippingRequester struct {
+// skippingClient implements sessions.Cluster. It answers the requests for some partitions with an empty response.
+type skippingClient struct {
+	ctx     context.Context
 	store   *client.Client
-	skipped map[uint64]bool
+	skipped []uint
 }
 
-func (r skippingRequester) Do(ctx context.Context, request *api.Request) (*api.Response, error) {
-	if r.skipped[request.Partition] {
+func (c skippingClient) VisitPartitions(visit fanout.Visitor) error {
+	_, err := fanout.VisitPartitions(c.ctx, c, sessionRevocationConcurrency, visit)
+	return err
+}
+
+func (c skippingClient) Do(ctx context.Context, request *api.Request) (*api.Response, error) {
+	if slices.Contains(c.skipped, uint(request.Partition)) && request.Partition != 0 {
 		return &api.Response{}, nil
 	}
-	return r.store.Do(ctx, request)
+	return c.store.Do(ctx, request)
 }
 
-// endSessionsBeforeLoss precedes an accepted loss in partition. That may lose attached leases, whose holders would
-// rely on them for as long as their sessions last. A later session has none there, since partition does not serve.
-func (g *globals) endSessionsBeforeLoss(command *cobra.Command, controller *admin.Client, partition uint64) error {
-	err := g.withClient(func(command *cobra.Command, store *client.Client, _ string) error {
-		visited := map[uint64]bool{}
-		for deadline := time.Now().Add(g.timeout); ; time.Sleep(partitionPollInterval) {
-			ctx, cancel := g.withTimeout(command)
-			partitions, err := controller.ListPartitions(ctx)
-			if cancel(); err != nil {
-				return err
-			}
-			skipped, unavailableCount := maps.Clone(visited), 0
-			for _, other := range partitions {
-				if visited[other.Partition] || other.IsServing {
-					visited[other.Partition] = true
-					continue
-				}
-				// A lost partition never renews its sessions again. Any other can return within a TTL.
-				if skipped[other.Partition] = true; !other.IsLost && other.Partition != partition {
-					unavailableCount++
-				}
-			}
-			count, err := revokeAllSessions(command.Context(), store, skipped)
-			if count > 0 {
-				fmt.Fprintf(command.ErrOrStderr(), "revoked %d sessions, whose leases may have been lost\n", count)
-			}
-			if err != nil || unavailableCount == 0 {
-				return err
-			}
-			if time.Now().After(deadline) {
-				return fmt.Errorf("%d other partitions did not serve within --timeout %v", unavailableCount, g.timeout)
-			}
-		}
-	})(command, nil)
-	if err != nil {
-		return fmt.Errorf("the loss is not accepted, because not all sessions were revoked: %w. "+
-			"Repeat the command once every other partition serves or is lost", err)
+func (c skippingClient) RevokeLeases(leases []*api.Record) (errs []error) {
+	var revocations []client.Operation
+	for _, lease := range leases {
+		revocations = append(revocations, client.OpRevoke(string(lease.Key), client.WithToken(lease.Token)))
 	}
-	return nil
+	for _, result := range c.store.Batch(c.ctx, revocations...) {
+		errs = append(errs, result.Err)
+	}
+	return errs
+}
+
+// revokeSessionsAfterLoss starts the lease delay of each accepted loss. It fails at once while a partition is lost.
+func (g *globals) revokeSessionsAfterLoss(command *cobra.Command, controller *admin.Client) error {
+	ctx, cancel := g.withTimeout(command)
+	defer cancel()
+	partitions, err := controller.ListPartitions(ctx)
+	if err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(partitions, (*wire.PartitionStatus).GetIsLost); index >= 0 {
+		return fmt.Errorf("partition %d is lost too", partitions[index].Partition)
+	}
+	count, err := g.revokeAllSessions(command, controller, nil)
+	if count > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "revoked %d sessions, whose leases may have been lost\n", count)
+	}
+	return err
 }

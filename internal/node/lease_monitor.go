@@ -20,7 +20,7 @@ const (
 
 var incidentMessages = [kv.LeaseIncidentCount]string{
 	kv.LeaseExpired: "lease expired", kv.LeaseRevoked: "lease revoked", kv.LeaseRenewedLate: "lease renewed late",
-	kv.FenceReset: "fence reset", kv.LeaseDelayShortened: "lease delay shortened",
+	kv.FenceReset: "fence reset", kv.LeaseDelayShortened: "lease delay shortened", kv.LeaseDelayStarted: "lease delay started",
 }
 
 // leaseMonitor counts and logs the lease incidents of a shard's partitions. It implements kv.LeaseMonitor.
@@ -44,7 +44,7 @@ func (m *leaseMonitor) ObserveIncident(incident kv.LeaseIncident, lease *records
 		return
 	}
 	attributes := []any{"key", string(truncateName(lease.Key.Name))}
-	if incident != kv.FenceReset && incident != kv.LeaseDelayShortened {
+	if incident < kv.FenceReset {
 		attributes = append(attributes, "holder", string(truncateName(lease.Holder)), "ttl_ms", lease.TTLMs, "remaining_ms", remaining.Milliseconds())
 	}
 	if len(lease.Actor) > 0 {

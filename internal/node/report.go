@@ -17,6 +17,7 @@ type reportSummary struct {
 	confirmsExclusion  bool
 	isSplitting        bool
 	hasLeaseDelay      bool
+	isDelaySuspended   bool
 }
 
 // checkReport makes a report due if the copy has changed since the last one.
@@ -25,7 +26,7 @@ func (p *partition) checkReport(inSyncCount int) {
 	phase, _ := p.copy.GetPhase()
 	summary := reportSummary{
 		state.Promised, state.HasCopy, p.copy.IsCurrent(), phase, inSyncCount, p.copy.CanConfirmExclusion(), p.store.IsSplitting(),
-		p.store.GetLeaseDelayMs(p.clock.elapsed) != 0,
+		p.store.GetLeaseDelayMs(p.clock.elapsed) != 0, p.store.IsLeaseDelaySuspended(),
 	}
 	if summary != p.reported {
 		p.reported = summary
@@ -148,7 +149,7 @@ func (p *partition) updateReport() {
 	store := p.store
 	r.LiveBytes, r.RecordCount = uint64(store.LiveBytes()), uint64(store.RecordCount())
 	r.CommitVersion, r.IsSplitting = uint64(store.CommitVersion()), store.IsSplitting()
-	r.LeaseDelayMs = store.GetLeaseDelayMs(p.clock.elapsed)
+	r.LeaseDelayMs, r.IsLeaseDelaySuspended = store.GetLeaseDelayMs(p.clock.elapsed), store.IsLeaseDelaySuspended()
 }
 
 // measureLoad sets the fields of the report that only balancing reads. elapsed is the time since its last call.

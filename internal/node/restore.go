@@ -66,13 +66,10 @@ func (e *environment) listPredecessors() []uint64 {
 	return e.restore.GetPredecessorClusterIds()
 }
 
-// encodeLossEntry returns the first entry of an epoch that accepts loss, or that ends sessions for the loss of another partition.
+// encodeLossEntry returns the first entry of an epoch that accepts loss.
 func encodeLossEntry(epoch *wire.EpochInfo) []byte {
-	if !epoch.AcceptsLoss {
-		return kv.EncodeVersionJump(0, 1)
-	}
 	if epoch.VersionFloor == 0 { // A controller of release 0.3.0 has begun the epoch.
 		return kv.EncodeVersionJump(ids.Version(epoch.KnownVersion), 1<<40)
 	}
-	return kv.EncodeVersionFloor(ids.Version(epoch.VersionFloor), epoch.LeaseDelayMs)
+	return kv.EncodeAcceptedLoss(ids.Version(epoch.VersionFloor), epoch.LeaseDelayMs)
 }

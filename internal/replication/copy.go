@@ -60,7 +60,7 @@ type Config struct {
 	MaxAppendBytes int
 	// ActivationTimeout is the time for which a prepared owner waits for the controller before it serves provisionally.
 	ActivationTimeout time.Duration
-	// EncodeLossEntry returns the payload of the entry that starts an epoch in which loss is accepted, or which ends sessions.
+	// EncodeLossEntry returns the payload of the entry that starts an epoch in which loss is accepted.
 	EncodeLossEntry func(epoch *wire.EpochInfo) []byte
 	Counters        Counters
 

@@ -59,21 +59,18 @@ func (c *Copy) Reconfigure(info *wire.PartitionInfo) {
 	}
 	if ids.Node(target.GetOwner()) == c.config.Self && ids.Incarnation(target.GetOwnerIncarnation()) == c.config.Incarnation &&
 		ids.Epoch(target.Number) > c.begunEpoch && c.acceptTarget(target) {
-		c.beginEpoch(info)
+		c.beginEpoch(active, target)
 	}
 	if c.owner != nil {
 		c.setLearners(info.Learners)
 		c.setExclusion(info.Exclusion)
-		c.owner.endsSessions = info.EndsSessions
 	}
 }
 
-// beginEpoch starts the seal of the active epoch of info on behalf of its target, which this node has promised.
-func (c *Copy) beginEpoch(info *wire.PartitionInfo) {
-	active, target := info.Active, info.Target
+// beginEpoch starts the seal of active on behalf of target, which this node has promised.
+func (c *Copy) beginEpoch(active, target *wire.EpochInfo) {
 	c.begunEpoch = ids.Epoch(target.Number)
 	c.owner = newOwner(c.config.Self, active, target)
-	c.owner.endsSessions = info.EndsSessions
 	// A partition's first epoch seals its own members.
 	c.owner.addSealedMembers(cmp.Or(active, target))
 	if target.AcceptsLoss && !slices.Contains(active.GetMembers(), uint32(c.config.Self)) {
@@ -157,7 +154,7 @@ func (c *Copy) startReplication() {
 	c.createCopy()
 	c.truncateAfter(o.adoption.best.Index)
 	var payload []byte
-	if o.epoch.AcceptsLoss || o.endsSessions {
+	if o.epoch.AcceptsLoss {
 		payload = c.config.EncodeLossEntry(o.epoch)
 	}
 	o.phase = PhaseReplicating

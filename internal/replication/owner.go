@@ -38,8 +38,6 @@ type owner struct {
 	// exclusion is that of the active epoch: of epoch in PhaseServing, and of previous until then.
 	exclusion *wire.Exclusion
 	adoption  adoption
-	// endsSessions is as in wire.PartitionInfo.
-	endsSessions bool
 	// requestedAt is the time of the last seal, fetch or confirmation request.
 	requestedAt   time.Duration
 	progressCount uint64

@@ -85,6 +85,7 @@ var acceptedArguments = [...]argumentSet{
 
 	api.Operation_OPERATION_IDEMPOTENCY_RESTORE: argumentKey | argumentIdempotencyHash,
 	api.Operation_OPERATION_SHORTEN_LEASE_DELAY: argumentLeaseDelay,
+	api.Operation_OPERATION_START_LEASE_DELAY:   argumentAfterVersion,
 
 	api.Operation_OPERATION_LEASE_TRANSFER: writeArguments | argumentHolder | argumentTTL,
 	api.Operation_OPERATION_LEASE_CLAIM:    argumentKey | argumentHolder | argumentTTL | argumentSession,

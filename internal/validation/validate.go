@@ -52,7 +52,8 @@ func needsKey(request *api.Request) bool {
 	switch request.Operation {
 	case api.Operation_OPERATION_TRANSACTION, api.Operation_OPERATION_LIST, api.Operation_OPERATION_PROBE,
 		api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_ADMIN, api.Operation_OPERATION_RAISE_VERSION,
-		api.Operation_OPERATION_MARK_PREFIX, api.Operation_OPERATION_STREAM, api.Operation_OPERATION_TRAFFIC, api.Operation_OPERATION_SHORTEN_LEASE_DELAY:
+		api.Operation_OPERATION_MARK_PREFIX, api.Operation_OPERATION_STREAM, api.Operation_OPERATION_TRAFFIC,
+		api.Operation_OPERATION_SHORTEN_LEASE_DELAY, api.Operation_OPERATION_START_LEASE_DELAY:
 		return false
 	case api.Operation_OPERATION_WATCH:
 		return !request.IsPrefix
@@ -153,6 +154,7 @@ func checkShape(request *api.Request) *rejection {
 		rejected = checkStreamChange(request.Stream)
 	case api.Operation_OPERATION_RAISE_VERSION, api.Operation_OPERATION_SHORTEN_LEASE_DELAY:
 		rejected = checkRecovery(request)
+	case api.Operation_OPERATION_START_LEASE_DELAY:
 	case api.Operation_OPERATION_NAMESPACE_READ, api.Operation_OPERATION_NAMESPACE_WRITE,
 		api.Operation_OPERATION_NAMESPACE_WATCH, api.Operation_OPERATION_NAMESPACE_KEEP_ALIVE:
 		rejected = checkNamespaceCall(request)

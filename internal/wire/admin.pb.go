@@ -579,9 +579,7 @@ type AcceptLossRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// recovery is missing in the calls of commands before release 0.4.0.
-	Recovery *Recovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	// is_dry_run gives the call's verdict, and accepts no loss. It needs cluster version 4.
-	IsDryRun      bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	Recovery      *Recovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,13 +626,6 @@ func (x *AcceptLossRequest) GetRecovery() *Recovery {
 		return x.Recovery
 	}
 	return nil
-}
-
-func (x *AcceptLossRequest) GetIsDryRun() bool {
-	if x != nil {
-		return x.IsDryRun
-	}
-	return false
 }
 
 // DrainNodeRequest starts or stops moving every copy off a node.
@@ -802,12 +793,10 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\"5\n" +
 	"\x15SplitPartitionRequest\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\x04R\tpartition\"\x83\x01\n" +
+	"\tpartition\x18\x01 \x01(\x04R\tpartition\"e\n" +
 	"\x11AcceptLossRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x122\n" +
-	"\brecovery\x18\x02 \x01(\v2\x16.epochkv.wire.RecoveryR\brecovery\x12\x1c\n" +
-	"\n" +
-	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\"G\n" +
+	"\brecovery\x18\x02 \x01(\v2\x16.epochkv.wire.RecoveryR\brecovery\"G\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +

@@ -507,9 +507,7 @@ type PartitionChange struct {
 	RecoversSplit bool `protobuf:"varint,15,opt,name=recovers_split,json=recoversSplit,proto3" json:"recovers_split,omitempty"`
 	// may_lack_epoch sets the owner_incarnation of the record's epochs to 0, and voids the confirmation of its exclusion.
 	// No single reply then completes the next seal.
-	MayLackEpoch bool `protobuf:"varint,16,opt,name=may_lack_epoch,json=mayLackEpoch,proto3" json:"may_lack_epoch,omitempty"`
-	// ends_sessions sets that of the PartitionInfo.
-	EndsSessions  bool `protobuf:"varint,17,opt,name=ends_sessions,json=endsSessions,proto3" json:"ends_sessions,omitempty"`
+	MayLackEpoch  bool `protobuf:"varint,16,opt,name=may_lack_epoch,json=mayLackEpoch,proto3" json:"may_lack_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,13 +650,6 @@ func (x *PartitionChange) GetRecoversSplit() bool {
 func (x *PartitionChange) GetMayLackEpoch() bool {
 	if x != nil {
 		return x.MayLackEpoch
-	}
-	return false
-}
-
-func (x *PartitionChange) GetEndsSessions() bool {
-	if x != nil {
-		return x.EndsSessions
 	}
 	return false
 }
@@ -1107,7 +1098,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\ais_lost\x18\x05 \x01(\bR\x06isLost\x12\x1b\n" +
 	"\tis_forced\x18\x06 \x01(\bR\bisForced\x12\x1f\n" +
 	"\vis_retiring\x18\a \x01(\bR\n" +
-	"isRetiring\"\xa9\x05\n" +
+	"isRetiring\"\x84\x05\n" +
 	"\x0fPartitionChange\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
@@ -1126,8 +1117,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\x17sets_mismatched_members\x18\r \x01(\bR\x15setsMismatchedMembers\x12-\n" +
 	"\x12mismatched_members\x18\x0e \x03(\rR\x11mismatchedMembers\x12%\n" +
 	"\x0erecovers_split\x18\x0f \x01(\bR\rrecoversSplit\x12$\n" +
-	"\x0emay_lack_epoch\x18\x10 \x01(\bR\fmayLackEpoch\x12#\n" +
-	"\rends_sessions\x18\x11 \x01(\bR\fendsSessions\"\xa8\x01\n" +
+	"\x0emay_lack_epoch\x18\x10 \x01(\bR\fmayLackEpoch\"\xa8\x01\n" +
 	"\x04Plan\x12\x18\n" +
 	"\alearner\x18\x01 \x01(\rR\alearner\x12\x1a\n" +
 	"\breplaced\x18\x02 \x01(\rR\breplaced\x12\x14\n" +

@@ -201,7 +201,6 @@ func (m *PartitionChange) CloneVT() *PartitionChange {
 	r.SetsMismatchedMembers = m.SetsMismatchedMembers
 	r.RecoversSplit = m.RecoversSplit
 	r.MayLackEpoch = m.MayLackEpoch
-	r.EndsSessions = m.EndsSessions
 	if rhs := m.MismatchedMembers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -660,9 +659,6 @@ func (this *PartitionChange) EqualVT(that *PartitionChange) bool {
 		return false
 	}
 	if this.MayLackEpoch != that.MayLackEpoch {
-		return false
-	}
-	if this.EndsSessions != that.EndsSessions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1350,18 +1346,6 @@ func (m *PartitionChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.EndsSessions {
-		i--
-		if m.EndsSessions {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x88
 	}
 	if m.MayLackEpoch {
 		i--
@@ -2138,9 +2122,6 @@ func (m *PartitionChange) SizeVT() (n int) {
 		n += 2
 	}
 	if m.MayLackEpoch {
-		n += 3
-	}
-	if m.EndsSessions {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3805,26 +3786,6 @@ func (m *PartitionChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLackEpoch = bool(v != 0)
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndsSessions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.EndsSessions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6431,26 +6392,6 @@ func (m *PartitionChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayLackEpoch = bool(v != 0)
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndsSessions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.EndsSessions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -575,10 +575,7 @@ type PartitionInfo struct {
 	// reset_epoch is the latest begun epoch with accepts_loss, or 0.
 	ResetEpoch uint64 `protobuf:"varint,7,opt,name=reset_epoch,json=resetEpoch,proto3" json:"reset_epoch,omitempty"`
 	// exclusion applies to active. It changes only while target is unset, and an activation removes it.
-	Exclusion *Exclusion `protobuf:"bytes,8,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
-	// ends_sessions is set if the partition was lost when another's loss was accepted, so that its sessions could not be
-	// revoked. The next epoch then starts with a version jump even if the copies have returned. An activation clears it.
-	EndsSessions  bool `protobuf:"varint,9,opt,name=ends_sessions,json=endsSessions,proto3" json:"ends_sessions,omitempty"`
+	Exclusion     *Exclusion `protobuf:"bytes,8,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,13 +664,6 @@ func (x *PartitionInfo) GetExclusion() *Exclusion {
 		return x.Exclusion
 	}
 	return nil
-}
-
-func (x *PartitionInfo) GetEndsSessions() bool {
-	if x != nil {
-		return x.EndsSessions
-	}
-	return false
 }
 
 // Exclusion withdraws an absent replica from the quorums of an epoch.
@@ -975,7 +965,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	" \x01(\x04R\rdrainRevision\x12#\n" +
 	"\ris_secondhand\x18\v \x01(\bR\fisSecondhand\x12,\n" +
 	"\x12is_removal_adopted\x18\f \x01(\bR\x10isRemovalAdopted\x12\x13\n" +
-	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneJ\x05\bn\x10\xb4\x01\"\xe5\x02\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneJ\x05\bn\x10\xb4\x01\"\xc0\x02\n" +
 	"\rPartitionInfo\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12/\n" +
@@ -986,8 +976,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"isComplete\x12\x1f\n" +
 	"\vreset_epoch\x18\a \x01(\x04R\n" +
 	"resetEpoch\x125\n" +
-	"\texclusion\x18\b \x01(\v2\x17.epochkv.wire.ExclusionR\texclusion\x12#\n" +
-	"\rends_sessions\x18\t \x01(\bR\fendsSessions\"F\n" +
+	"\texclusion\x18\b \x01(\v2\x17.epochkv.wire.ExclusionR\texclusion\"F\n" +
 	"\tExclusion\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12!\n" +
 	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\xd3\x02\n" +

@@ -200,7 +200,6 @@ func (m *PartitionInfo) CloneVT() *PartitionInfo {
 	r.IsComplete = m.IsComplete
 	r.ResetEpoch = m.ResetEpoch
 	r.Exclusion = m.Exclusion.CloneVT()
-	r.EndsSessions = m.EndsSessions
 	if rhs := m.Learners; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -611,9 +610,6 @@ func (this *PartitionInfo) EqualVT(that *PartitionInfo) bool {
 		return false
 	}
 	if !this.Exclusion.EqualVT(that.Exclusion) {
-		return false
-	}
-	if this.EndsSessions != that.EndsSessions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1273,16 +1269,6 @@ func (m *PartitionInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EndsSessions {
-		i--
-		if m.EndsSessions {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.Exclusion != nil {
 		size, err := m.Exclusion.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1824,9 +1810,6 @@ func (m *PartitionInfo) SizeVT() (n int) {
 	if m.Exclusion != nil {
 		l = m.Exclusion.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.EndsSessions {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3381,26 +3364,6 @@ func (m *PartitionInfo) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndsSessions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.EndsSessions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5488,26 +5451,6 @@ func (m *PartitionInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndsSessions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.EndsSessions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -664,6 +664,8 @@ type CopyReport struct {
 	Records *EpochRecords `protobuf:"bytes,24,opt,name=records,proto3" json:"records,omitempty"`
 	// lease_delay_ms is the remaining lease delay of the copy, or 0.
 	LeaseDelayMs uint64 `protobuf:"varint,30,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
+	// is_lease_delay_suspended is set until the sessions from before an accepted loss have been revoked.
+	IsLeaseDelaySuspended bool `protobuf:"varint,33,opt,name=is_lease_delay_suspended,json=isLeaseDelaySuspended,proto3" json:"is_lease_delay_suspended,omitempty"`
 	// memory_bytes is what the copy counts toward the memory quota. Only an owner sets it.
 	MemoryBytes   uint64 `protobuf:"varint,180,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -875,6 +877,13 @@ func (x *CopyReport) GetLeaseDelayMs() uint64 {
 	return 0
 }
 
+func (x *CopyReport) GetIsLeaseDelaySuspended() bool {
+	if x != nil {
+		return x.IsLeaseDelaySuspended
+	}
+	return false
+}
+
 func (x *CopyReport) GetMemoryBytes() uint64 {
 	if x != nil {
 		return x.MemoryBytes
@@ -947,7 +956,7 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
-	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\x8b\b\n" +
+	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xc4\b\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -980,7 +989,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x12hash_matched_index\x18\x16 \x01(\x04R\x10hashMatchedIndex\x12!\n" +
 	"\fis_splitting\x18\x17 \x01(\bR\visSplitting\x124\n" +
 	"\arecords\x18\x18 \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecords\x12$\n" +
-	"\x0elease_delay_ms\x18\x1e \x01(\x04R\fleaseDelayMs\x12\"\n" +
+	"\x0elease_delay_ms\x18\x1e \x01(\x04R\fleaseDelayMs\x127\n" +
+	"\x18is_lease_delay_suspended\x18! \x01(\bR\x15isLeaseDelaySuspended\x12\"\n" +
 	"\fmemory_bytes\x18\xb4\x01 \x01(\x04R\vmemoryBytes*\xbe\x01\n" +
 	"\n" +
 	"OwnerPhase\x12\x14\n" +

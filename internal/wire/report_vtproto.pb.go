@@ -212,6 +212,7 @@ func (m *CopyReport) CloneVT() *CopyReport {
 	r.IsSplitting = m.IsSplitting
 	r.Records = m.Records.CloneVT()
 	r.LeaseDelayMs = m.LeaseDelayMs
+	r.IsLeaseDelaySuspended = m.IsLeaseDelaySuspended
 	r.MemoryBytes = m.MemoryBytes
 	if rhs := m.InSyncFollowers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -593,6 +594,9 @@ func (this *CopyReport) EqualVT(that *CopyReport) bool {
 		return false
 	}
 	if this.LeaseDelayMs != that.LeaseDelayMs {
+		return false
+	}
+	if this.IsLeaseDelaySuspended != that.IsLeaseDelaySuspended {
 		return false
 	}
 	if this.MemoryBytes != that.MemoryBytes {
@@ -1176,6 +1180,18 @@ func (m *CopyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.IsLeaseDelaySuspended {
+		i--
+		if m.IsLeaseDelaySuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.LeaseDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseDelayMs))
 		i--
@@ -1684,6 +1700,9 @@ func (m *CopyReport) SizeVT() (n int) {
 	}
 	if m.LeaseDelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseDelayMs))
+	}
+	if m.IsLeaseDelaySuspended {
+		n += 3
 	}
 	if m.MemoryBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryBytes))
@@ -3703,6 +3722,26 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaseDelaySuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaseDelaySuspended = bool(v != 0)
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemoryBytes", wireType)
@@ -5758,6 +5797,26 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaseDelaySuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaseDelaySuspended = bool(v != 0)
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemoryBytes", wireType)

@@ -16,6 +16,8 @@ A handle of the Go client has ended by then. An HTTP or gRPC holder, or a script
 
 ## Fix
 
+[One rule](../sessions-and-accepted-loss.md) has since replaced the following two, and the first test below.
+
 The owner rejects the renewal of a session whose token is below the partition's last version jump, and the replay of its opening. That version was already in the snapshots.
 A second revocation after the loss would have failed again whenever the command is interrupted.
 

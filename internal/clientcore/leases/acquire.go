@@ -36,10 +36,11 @@ type LeaseOptions struct {
 	// PermitCount and IsSession are as in api.Request.
 	PermitCount uint32
 	IsSession   bool
-	// SessionKey and SessionToken attach the lease. Session is the handle of that session, and sets them. Without it,
-	// a Lease must be detached at once.
+	// SessionKey, SessionToken and SessionProof attach the lease. Session is the handle of that session, and sets them.
+	// Without it, a Lease must be detached at once.
 	SessionKey   []byte
 	SessionToken uint64
+	SessionProof uint32
 	Session      *Lease
 	// Claims takes the lease that a transfer has offered to Holder, instead of a free key.
 	Claims bool
@@ -82,6 +83,7 @@ func (m *Manager) Acquire(options LeaseOptions, onDone func(*Lease, calls.Result
 	a.taskID = m.scheduler.AddTask(a.Cancel)
 	if session := options.Session; session != nil {
 		a.options.SessionKey, a.options.SessionToken, a.clusterID = session.key, session.token, session.clusterID
+		a.options.SessionProof = session.sessionProof
 	}
 	if a.token = options.Token; a.token != 0 {
 		a.confirm()
@@ -134,7 +136,7 @@ func (a *Acquisition) request() {
 		TtlMs:     calls.GetMilliseconds(a.options.TTL),
 
 		PermitCount: a.options.PermitCount, IsSession: a.options.IsSession,
-		SessionKey: a.options.SessionKey, SessionToken: a.options.SessionToken,
+		SessionKey: a.options.SessionKey, SessionToken: a.options.SessionToken, SessionProof: a.options.SessionProof,
 	}
 	if a.options.Claims {
 		request.Operation = api.Operation_OPERATION_LEASE_CLAIM

@@ -51,6 +51,7 @@ func (m *Manager) newLease(options *LeaseOptions, token uint64, confirmation cal
 		manager: m, key: options.Key, holder: string(options.Holder), clusterID: confirmation.Response.ClusterId,
 		token: token, ttl: options.TTL, isShared: options.PermitCount != 0,
 	}
+	l.sessionProof = confirmation.Response.SessionProof
 	l.attachTo(options.Session)
 	l.timer.Value = l
 	l.taskID = m.scheduler.AddTask(l.end)

@@ -15,7 +15,12 @@ type attachment struct {
 	session  *Lease
 	index    int
 	attached []*Lease
+	// sessionProof is 0 unless the lease is a session.
+	sessionProof uint32
 }
+
+// GetSessionProof returns what an attachment to l needs. It never changes, so any goroutine may call it.
+func (l *Lease) GetSessionProof() uint32 { return l.sessionProof }
 
 func (l *Lease) attachTo(session *Lease) {
 	if l.session = session; session != nil {

@@ -127,7 +127,7 @@ func (a *adminHandler) executeCall(request *wire.AdminRequest) (*wire.AdminReply
 		return a.callOnPartition(request.SplitPartition.Partition, a.splitPartition, true)
 	case request.AcceptLoss != nil:
 		loss := request.AcceptLoss
-		return a.callOnPartition(loss.Partition, func(p *state.Partition) error { return a.acceptLoss(p, loss.Recovery, loss.IsDryRun) }, false)
+		return a.callOnPartition(loss.Partition, func(p *state.Partition) error { return a.acceptLoss(p, loss.Recovery) }, false)
 	default:
 		return nil, errors.New("the request names no call that this controller knows")
 	}

@@ -82,7 +82,7 @@ func (a *adminHandler) checkPlannable(p *state.Partition) error {
 	}
 }
 
-func (a *adminHandler) acceptLoss(p *state.Partition, recovery *wire.Recovery, isDryRun bool) error {
+func (a *adminHandler) acceptLoss(p *state.Partition, recovery *wire.Recovery) error {
 	if p.IsRolledBack {
 		return fmt.Errorf("partition %d is frozen: see `epochkv status`", p.Info.Partition)
 	}
@@ -116,9 +116,6 @@ func (a *adminHandler) acceptLoss(p *state.Partition, recovery *wire.Recovery, i
 	if err != nil {
 		return err
 	}
-	if err := a.endSessionsOfLostPartitions(p); err != nil || isDryRun {
-		return err
-	}
 	epoch.VersionFloor, epoch.LeaseDelayMs = versionFloor, recovery.LeaseDelayMs
 	change := &wire.PartitionChange{Begin: epoch, Reason: "an operator accepted the loss of writes"}
 	if p.Plan != nil {
@@ -126,20 +123,6 @@ func (a *adminHandler) acceptLoss(p *state.Partition, recovery *wire.Recovery, i
 	}
 	a.proposer.ProposeBegin(p, change)
 	return planner.ErrNotYet
-}
-
-// endSessionsOfLostPartitions returns planner.ErrNotYet until each lost partition but accepted has EndsSessions.
-// The command cannot revoke their sessions. It skips them after its dry run, which therefore marks them too.
-func (a *adminHandler) endSessionsOfLostPartitions(accepted *state.Partition) (err error) {
-	for _, p := range a.Partitions.List() {
-		if p == accepted || p.Info.EndsSessions || p.Info.Active == nil || a.planner.AssessHealth(p).IsServing || !a.status.isLost(p) {
-			continue
-		}
-		if err = planner.ErrNotYet; !a.planner.GetProgress(p).IsProposed {
-			a.proposer.ProposeChange(p, &wire.PartitionChange{EndsSessions: true})
-		}
-	}
-	return err
 }
 
 // checkSameRecovery returns an error if epoch accepts a loss with less than recovery states.

@@ -255,7 +255,10 @@ func (s *statusReporter) addLeaseDelayProblem(list *problemList) {
 	var delayed []*state.Partition
 	var longestMs uint64
 	for _, p := range s.Partitions.List() {
-		if delayMs := s.health.FindServingReport(p).GetLeaseDelayMs(); delayMs != 0 {
+		if report := s.health.FindServingReport(p); report.GetIsLeaseDelaySuspended() {
+			list.add(p, "lease_delay_suspended", "no lease is granted or renewed, because sessions from before an accepted loss may still hold lost leases",
+				"run `epochkv session revoke-all` once every partition serves")
+		} else if delayMs := report.GetLeaseDelayMs(); delayMs != 0 {
 			delayed, longestMs = append(delayed, p), max(longestMs, delayMs)
 		}
 	}

@@ -122,11 +122,6 @@ func (s *statusReporter) newNodesReply(nodes ...*state.Node) *wire.AdminReply {
 	return reply
 }
 
-// isLost reports whether p, which has an active epoch and does not serve, needs accept-loss or the return of a lost disk.
-func (s *statusReporter) isLost(p *state.Partition) bool {
-	return len(s.health.ListAbsentMembers(p)) == 0 && s.health.HasLostWrites(p) && !s.planner.Successors.CanAnyMemberSeal(p)
-}
-
 func (s *statusReporter) newPartitionsReply(partitions ...*state.Partition) *wire.AdminReply {
 	reply := &wire.AdminReply{}
 	for _, p := range partitions {
@@ -138,7 +133,8 @@ func (s *statusReporter) newPartitionsReply(partitions ...*state.Partition) *wir
 		}
 		if p.Info.Active != nil {
 			status.Owner = s.GetNode(p.Info.Active.Owner).Info.Name
-			status.IsLost = !status.IsServing && s.isLost(p)
+			status.IsLost = !status.IsServing && len(s.health.ListAbsentMembers(p)) == 0 && s.health.HasLostWrites(p) &&
+				!s.planner.Successors.CanAnyMemberSeal(p)
 		}
 		if exclusion := p.Info.Exclusion; exclusion.GetIsConfirmed() {
 			status.ExcludedMember = s.GetNode(exclusion.Member).Info.Name

@@ -126,7 +126,6 @@ func (s *State) applyPartitionChange(change *wire.PartitionChange) {
 	}
 	p.KnownVersion = max(p.KnownVersion, change.KnownVersion)
 	p.IsRolledBack = p.IsRolledBack && change.Begin == nil
-	p.Info.EndsSessions = p.Info.EndsSessions || change.EndsSessions
 	if change.MayLackEpoch {
 		p.forgetOwners()
 	}
@@ -180,7 +179,7 @@ func (s *State) applyBegin(p *Partition, change *wire.PartitionChange) {
 
 func (s *State) applyActivation(p *Partition) {
 	target := p.Info.Target
-	p.Info.Target, p.Info.EndsSessions = nil, false
+	p.Info.Target = nil
 	if p.Plan != nil && IsPlanFulfilled(p.Plan, target) {
 		if p.Plan.IsRequested {
 			p.MovePinnedUntil = s.clock.Now() + s.policy.PinDuration

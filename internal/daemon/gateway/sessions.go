@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/validation"
 )
 
 // attachedMessage is a request whose key can end with a session.
@@ -22,10 +23,18 @@ type sharingMessage interface {
 	GetShared() bool
 }
 
+// getSessionFields returns the native fields of an attachment. Their request must pass checkSessions, which justifies proof.
+func getSessionFields(message attachedMessage) (key []byte, token uint64, proof uint32) {
+	if key, token = []byte(message.GetSession()), message.GetSessionToken(); token != 0 {
+		proof = validation.ComputeSessionProof(key, token)
+	}
+	return key, token, proof
+}
+
 // setLeaseFields copies the session and the sharing of message, if it has those fields, to request.
 func setLeaseFields(request *api.Request, message any) error {
 	if attached, canAttach := message.(attachedMessage); canAttach {
-		request.SessionKey, request.SessionToken = []byte(attached.GetSession()), attached.GetSessionToken()
+		request.SessionKey, request.SessionToken, request.SessionProof = getSessionFields(attached)
 	}
 	sharing, canShare := message.(sharingMessage)
 	switch {
@@ -40,8 +49,8 @@ func setLeaseFields(request *api.Request, message any) error {
 	return nil
 }
 
-// checkSessions rejects an authorized request that names something other than a session. The owner of an attached key
-// cannot tell, and a mistyped token could keep that key for good.
+// checkSessions rejects an authorized request that names something other than a session.
+// HTTP and gRPC have no session_proof, by which the owner of an attached key could tell.
 func (s *service) checkSessions(ctx context.Context, request *api.Request) error {
 	err := s.checkSession(ctx, request, request.SessionKey, request.SessionToken)
 	for _, operation := range request.Transaction.GetOperations() {

@@ -91,7 +91,7 @@ func newTransaction(request *api.CommitRequest) (*api.Transaction, error) {
 			return nil, err
 		}
 		if attached, canAttach := target.(attachedMessage); canAttach {
-			translated.SessionKey, translated.SessionToken = []byte(attached.GetSession()), attached.GetSessionToken()
+			translated.SessionKey, translated.SessionToken, translated.SessionProof = getSessionFields(attached)
 		}
 		if translated.Key = []byte(key); translated.Operation != api.Operation_OPERATION_GET && translated.Token == 0 {
 			translated.Token = tokens[key]

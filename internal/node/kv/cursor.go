@@ -45,6 +45,8 @@ const (
 	itemLeaseDelay
 	// itemReserve holds the end of the reserve above a quota. It needs ids.ClusterVersion4.
 	itemReserve
+	// itemLeaseDelaySuspension is empty, and suspends the lease delay. It needs ids.ClusterVersion4.
+	itemLeaseDelaySuspension
 )
 
 // maxItemOverheadBytes bounds the size of an item without its record or its outcome's detail.
@@ -94,6 +96,9 @@ func (s *Store) NewCursor() *Cursor {
 	}
 	if s.leaseDelay.isActive() {
 		header = binary.AppendUvarint(append(header, byte(itemLeaseDelay)), s.leaseDelay.remainingMs)
+	}
+	if s.leaseDelay.isSuspended {
+		header = append(header, byte(itemLeaseDelaySuspension))
 	}
 	if s.reserve.isLogged {
 		header = binary.AppendUvarint(append(header, byte(itemReserve)), uint64(s.reserve.end))

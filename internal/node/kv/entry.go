@@ -27,7 +27,7 @@ const (
 	// effectEviction drops the outcomes up to a version, which becomes the eviction point.
 	effectEviction
 	// effectJump raises the version offset: a delta, optionally the floor from which it counts, and after that
-	// optionally, from ids.ClusterVersion4 on, a lease delay in milliseconds.
+	// optionally, from ids.ClusterVersion4 on, a lease delay in milliseconds and a byte that suspends it.
 	effectJump
 	// effectNextVersion raises the version offset by 1 for the effects that follow.
 	effectNextVersion
@@ -39,6 +39,8 @@ const (
 	effectDetailEviction
 	// effectLeaseDelay lowers the remaining lease delay to a time in milliseconds. It needs ids.ClusterVersion4.
 	effectLeaseDelay
+	// effectStartLeaseDelay ends the suspension of the lease delay. It needs ids.ClusterVersion4.
+	effectStartLeaseDelay
 )
 
 // effectReserve starts the reserve above a quota with its end, or ends it with 0. It needs ids.ClusterVersion4.
@@ -60,6 +62,8 @@ type effect struct {
 	detailClass int
 	// leaseDelayMs belongs to effectJump and effectLeaseDelay.
 	leaseDelayMs uint64
+	// suspendsLeaseDelay belongs to effectJump.
+	suspendsLeaseDelay bool
 }
 
 // EncodeVersionJump returns an entry that raises the version to floor if it is lower, and then by delta.
@@ -132,12 +136,13 @@ func (e *effect) decode(reader *codec.Reader, version ids.Version) error {
 		if e.leaseDelayMs = 0; reader.HasMore() {
 			e.leaseDelayMs = reader.ReadUvarint()
 		}
+		e.suspendsLeaseDelay = reader.HasMore() && reader.ReadUint8() != 0
 		if e.argument = delta + uint64(floor-version); delta > maxVersion || floor > 2*maxVersion {
 			return fmt.Errorf("a jump by %d from version %d could overflow", delta, floor)
 		}
 	case effectLeaseDelay:
 		e.leaseDelayMs = reader.ReadUvarint()
-	case effectNextVersion:
+	case effectNextVersion, effectStartLeaseDelay:
 	case effectRestartTTL:
 		e.data = reader.ReadBytes()
 	case effectWallTime, effectReserve:

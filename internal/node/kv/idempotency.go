@@ -130,7 +130,7 @@ func rejectIdempotencyKey(response *api.Response) {
 func (e *Evaluator) revalidateLease(request *api.Request, response *api.Response) {
 	var lease tailRecord
 	e.lookUpLease(request.Key, response.Token, &lease)
-	if lease.Token == response.Token && !e.isSessionBeforeLoss(&lease) {
+	if lease.Token == response.Token {
 		describeLease(&lease.Record, response)
 		switch {
 		case !request.StartsTTL():

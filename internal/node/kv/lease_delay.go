@@ -15,29 +15,41 @@ const leaseDelayCheckpointInterval = 5 * time.Second
 // leaseDelay is the serving time for which a partition starts no TTL and no term, because it lacks writes under which
 // a holder may still act. A restore or an accepted loss begins it. See docs/internals/backup.md.
 type leaseDelay struct {
-	// remainingMs is replicated. It is 0 if there is no delay.
+	// remainingMs is replicated.
 	remainingMs uint64
 	// countedFrom is the time at which this copy learned remainingMs.
 	countedFrom time.Duration
+	// isSuspended is replicated, and stops the time from an accepted loss until every session has been revoked.
+	// The holder of a lost attached lease has no deadline before that. See spec/session.pml.
+	isSuspended bool
 }
 
 // extend makes the delay last at least delayMs from now.
 func (d *leaseDelay) extend(delayMs uint64, now time.Duration) {
 	if delayMs > 0 {
-		*d = leaseDelay{max(d.remainingMs, delayMs), now}
+		d.remainingMs, d.countedFrom = max(d.remainingMs, delayMs), now
 	}
 }
 
 func (d *leaseDelay) shorten(remainingMs uint64, now time.Duration) {
 	if remainingMs < d.remainingMs {
-		*d = leaseDelay{remainingMs, now}
+		d.remainingMs, d.countedFrom = remainingMs, now
 	}
 }
 
-func (d *leaseDelay) isActive() bool { return d.remainingMs != 0 }
+func (d *leaseDelay) start(now time.Duration) {
+	if d.isSuspended {
+		d.isSuspended, d.countedFrom = false, now
+	}
+}
+
+func (d *leaseDelay) isActive() bool { return d.remainingMs != 0 || d.isSuspended }
 
 // getRemainingTime is negative if the entry that ends the delay is overdue.
 func (d *leaseDelay) getRemainingTime(now time.Duration) time.Duration {
+	if d.isSuspended {
+		now = d.countedFrom
+	}
 	return time.Duration(d.remainingMs)*time.Millisecond - (now - d.countedFrom)
 }
 
@@ -47,6 +59,14 @@ func (s *Store) GetLeaseDelayMs(now time.Duration) uint64 {
 		return 0
 	}
 	return uint64(max(s.leaseDelay.getRemainingTime(now).Milliseconds(), 1))
+}
+
+// IsLeaseDelaySuspended reports whether the lease delay waits for START_LEASE_DELAY.
+func (s *Store) IsLeaseDelaySuspended() bool { return s.leaseDelay.isSuspended }
+
+// EncodeAcceptedLoss is EncodeVersionFloor for an entry that also suspends the lease delay.
+func EncodeAcceptedLoss(floor ids.Version, leaseDelayMs uint64) []byte {
+	return append(EncodeVersionFloor(floor, leaseDelayMs), 1)
 }
 
 // EncodeVersionFloor returns an entry that raises the version to floor if it is lower, and extends the lease delay to
@@ -77,6 +97,19 @@ func (e *Evaluator) shortenLeaseDelay(request *api.Request, _ *api.Response) {
 	}
 }
 
+// startLeaseDelay needs no outcome, because a repetition changes nothing.
+func (e *Evaluator) startLeaseDelay(request *api.Request, response *api.Response) {
+	switch {
+	case !e.store.leaseDelay.isSuspended:
+	case ids.Version(request.AfterVersion) < e.store.jumpVersion:
+		response.Status = api.Status_STATUS_CONDITION_FAILED
+		response.Message = fmt.Sprintf("a loss was accepted at version %d, after after_version %d", e.store.jumpVersion, request.AfterVersion)
+	default:
+		e.reportIntervention(LeaseDelayStarted, request)
+		e.entry, e.leaseDelayVersion = append(e.entry, byte(effectStartLeaseDelay)), e.getNextVersion()
+	}
+}
+
 func (e *Evaluator) writeLeaseDelay(remainingMs uint64) {
 	e.entry = appendArgumentEffect(e.entry, effectLeaseDelay, remainingMs)
 	e.leaseDelayVersion = e.getNextVersion()
@@ -85,7 +118,7 @@ func (e *Evaluator) writeLeaseDelay(remainingMs uint64) {
 // advanceLeaseDelay adds the end of the lease delay, or a checkpoint of it, to the entry if either is due.
 func (e *Evaluator) advanceLeaseDelay() {
 	delay := &e.store.leaseDelay
-	if !delay.isActive() || e.leaseDelayVersion > e.store.version {
+	if !delay.isActive() || delay.isSuspended || e.leaseDelayVersion > e.store.version {
 		return
 	}
 	switch remaining := delay.getRemainingTime(e.now); {
@@ -104,6 +137,10 @@ func (e *Evaluator) isHeldBack(request *api.Request) bool {
 
 func (e *Evaluator) rejectDuringLeaseDelay(response *api.Response) {
 	response.Status = api.Status_STATUS_OVERLOADED
+	if e.store.leaseDelay.isSuspended {
+		response.Message = "no lease is granted or renewed: the lease delay of an accepted loss waits for `epochkv session revoke-all`"
+		return
+	}
 	response.Message = fmt.Sprintf("no lease is granted or renewed for another %d ms: the lease delay follows a restore or an accepted loss",
 		e.store.GetLeaseDelayMs(e.now))
 }

@@ -87,3 +87,35 @@ func TestOnlyShortenLeaseDelayShortensIt(t *testing.T) {
 		owner.expectLeaseDelay(step[1])
 	}
 }
+
+func TestLeaseDelayOfAnAcceptedLossWaitsForItsStart(t *testing.T) {
+	owner := newTestOwner(t)
+	newOpening := func() *api.Request {
+		return &api.Request{Operation: opAcquire, Key: []byte("host"), TtlMs: 3_600_000, IsSession: true, IdempotencyKey: []byte("once")}
+	}
+	session := owner.call(newOpening(), statusOK)
+	token, versionBeforeLoss := session.Token, session.CommitVersion
+	store := copyStore(t, owner.store, 0, allHashes, false)
+	requireNoError(t, store.Apply(store.AppliedIndex()+1, EncodeAcceptedLoss(1000, 60_000), 0))
+	owner = takeOver(t, copyStore(t, store, 0, allHashes, false), 0)
+	start := func(afterVersion uint64, expected api.Status) {
+		owner.call(&api.Request{Operation: api.Operation_OPERATION_START_LEASE_DELAY, AfterVersion: afterVersion}, expected)
+	}
+
+	start(versionBeforeLoss, api.Status_STATUS_CONDITION_FAILED)
+	owner.call(&api.Request{Operation: api.Operation_OPERATION_SHORTEN_LEASE_DELAY, LeaseDelayMs: new(uint64(30_000))}, statusOK)
+	owner.advanceClock(10 * time.Minute)
+	owner.expectLeaseDelay(30 * time.Second)
+	owner.call(&api.Request{Operation: opRenew, Key: []byte("host"), Token: token}, statusOverloaded)
+	owner.call(newOpening(), statusOverloaded)
+
+	owner.call(&api.Request{Operation: api.Operation_OPERATION_LEASE_REVOKE, Key: []byte("host")}, statusOK)
+	start(uint64(owner.store.CommitVersion()), statusOK)
+	owner.advanceClock(20 * time.Second)
+	start(uint64(owner.store.CommitVersion()), statusOK)
+	owner.expectLeaseDelay(10*time.Second + time.Millisecond) // A checkpoint rounds up.
+	owner.advanceClock(11 * time.Second)
+	owner.call(&api.Request{Operation: opAcquire, Key: []byte("job")}, statusOK)
+	owner.call(&api.Request{Operation: opRenew, Key: []byte("host"), Token: token}, statusLeaseLost)
+	owner.call(newOpening(), statusLeaseLost)
+}

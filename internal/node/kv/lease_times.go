@@ -16,9 +16,10 @@ const (
 	LeaseRevoked
 	// LeaseRenewedLate is a renewal with less than 1/lateRenewalDivisor of the TTL remaining.
 	LeaseRenewedLate
-	// FenceReset and LeaseDelayShortened come with a record that has only a key and an actor.
+	// FenceReset and the following come with a record that has only a key and an actor.
 	FenceReset
 	LeaseDelayShortened
+	LeaseDelayStarted
 	// LeaseIncidentCount is the number of kinds of incident.
 	LeaseIncidentCount
 )

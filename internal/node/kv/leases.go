@@ -6,6 +6,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/node/kv/codec"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
+	"github.com/epochkv/epochkv/internal/validation"
 )
 
 // describeLease copies the token, holder and TTL of lease, which are zero for a plain record, and its extension to response.
@@ -15,6 +16,9 @@ func describeLease(lease *records.Record, response *api.Response) {
 		response.SessionKey, response.SessionToken = lease.SessionKey, lease.SessionToken
 		response.PermitCount, response.HolderCount = lease.PermitCount, lease.HolderCount
 		response.IsSession, response.IsOffered = lease.Marks&records.MarkSession != 0, lease.Marks&records.MarkOffered != 0
+		if response.IsSession {
+			response.SessionProof = validation.ComputeSessionProof(lease.Key.Name, lease.Token)
+		}
 	}
 }
 
@@ -86,10 +90,6 @@ func (e *Evaluator) grant(lease *records.Record) {
 func (e *Evaluator) renew(request *api.Request, current *tailRecord, response *api.Response) api.Status {
 	if status := checkWrite(request, current); status != api.Status_STATUS_OK {
 		return status
-	}
-	if e.isSessionBeforeLoss(current) {
-		response.Message = "the session is from before an accepted loss, in which its leases may have been lost"
-		return api.Status_STATUS_LEASE_LOST
 	}
 	if request.HasValue && !e.hasReserve() && getGrowth(current, request.Value) > 0 {
 		return api.Status_STATUS_QUOTA_EXCEEDED

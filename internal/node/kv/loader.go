@@ -114,6 +114,9 @@ func (l *Loader) addItem(kind itemKind, reader *codec.Reader, now time.Duration)
 	case itemLeaseDelay:
 		l.store.leaseDelay.extend(reader.ReadUvarint(), now)
 		return nil
+	case itemLeaseDelaySuspension:
+		l.store.leaseDelay.isSuspended = true
+		return nil
 	case itemReserve:
 		l.reserveEnd = reader.ReadUvarint()
 		return nil

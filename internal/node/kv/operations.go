@@ -77,6 +77,7 @@ func init() {
 		api.Operation_OPERATION_MARK_PREFIX:         {writeIdempotently: (*e).markPrefix},
 		api.Operation_OPERATION_IDEMPOTENCY_RESTORE: {writeIdempotently: (*e).restoreIdempotencyKey},
 		api.Operation_OPERATION_SHORTEN_LEASE_DELAY: {writeIdempotently: (*e).shortenLeaseDelay},
+		api.Operation_OPERATION_START_LEASE_DELAY:   {writeIdempotently: (*e).startLeaseDelay},
 
 		api.Operation_OPERATION_NAMESPACE_READ:       {read: (*e).readNamespace},
 		api.Operation_OPERATION_NAMESPACE_WATCH:      {query: (*e).answerNamespaceWatch},

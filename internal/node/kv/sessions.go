@@ -125,12 +125,6 @@ func (s *Store) findSession(name []byte, token uint64) records.Slot {
 	return records.NoSlot
 }
 
-// isSessionBeforeLoss reports whether lease is a session that has survived an accepted loss, because its partition was lost
-// too and no command could revoke it. It must expire, because a renewal would tell its holder that lost leases are valid.
-func (e *Evaluator) isSessionBeforeLoss(lease *tailRecord) bool {
-	return lease.Marks&records.MarkSession != 0 && lease.Token < uint64(e.store.jumpVersion)
-}
-
 // noteLeaseEnd follows the committed removal of lease, and tells those who have asked about it as a session.
 // They get the end of a revoked one when its reservation ends, which removes the key again.
 func (e *Evaluator) noteLeaseEnd(lease *records.Record, event api.EventType) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/validation"
 )
 
 // sessionPair is the owner of a session, and that of the records which are attached to it.
@@ -28,6 +29,7 @@ func newSessionPair(t *testing.T) *sessionPair {
 
 func (p *sessionPair) attach(request *api.Request) {
 	request.SessionKey, request.SessionToken = []byte("host"), p.token
+	request.SessionProof = validation.ComputeSessionProof(request.SessionKey, p.token)
 	p.jobs.call(request, statusOK)
 }
 
@@ -141,15 +143,18 @@ func TestLatePutOfAnEarlierSessionDoesNotReplaceARecord(t *testing.T) {
 	key, sessionKey, earlierToken := []byte("member"), []byte("host"), p.token
 	p.token++
 	p.attach(&api.Request{Operation: opPut, Key: key})
-	p.jobs.call(&api.Request{Operation: opPut, Key: key, SessionKey: sessionKey, SessionToken: earlierToken}, statusLeaseLost)
-	p.jobs.call(newTransaction(&api.TransactionOperation{Operation: opPut, Key: key, SessionKey: sessionKey, SessionToken: earlierToken}), statusLeaseLost)
+	proof := validation.ComputeSessionProof(sessionKey, earlierToken)
+	p.jobs.call(&api.Request{Operation: opPut, Key: key, SessionKey: sessionKey, SessionToken: earlierToken, SessionProof: proof}, statusLeaseLost)
+	p.jobs.call(newTransaction(&api.TransactionOperation{
+		Operation: opPut, Key: key, SessionKey: sessionKey, SessionToken: earlierToken, SessionProof: proof,
+	}), statusLeaseLost)
 }
 
 func TestExtensionsNeedClusterVersion4(t *testing.T) {
 	owner, key := newTestOwner(t), []byte("job")
 	owner.evaluator.SetClusterVersion(ids.ClusterVersion4 - 1)
 	for _, request := range []*api.Request{
-		{Operation: opPut, Key: key, SessionKey: []byte("host"), SessionToken: 1},
+		{Operation: opPut, Key: key, SessionKey: []byte("host"), SessionToken: 1, SessionProof: validation.ComputeSessionProof([]byte("host"), 1)},
 		{Operation: opAcquire, Key: key, IsSession: true},
 		{Operation: opEnqueue, Key: key, PermitCount: 2},
 		{Operation: api.Operation_OPERATION_LEASE_TRANSFER, Key: key, Token: 1, Holder: key},
@@ -159,23 +164,3 @@ func TestExtensionsNeedClusterVersion4(t *testing.T) {
 	}
 }
 
-// A restart gives the session a full TTL, so it outlasts the lease delay. Its holder would then rely on lost leases again.
-func TestSessionThatSurvivesAnAcceptedLossIsNeverRenewed(t *testing.T) {
-	owner := newTestOwner(t)
-	newOpening := func() *api.Request {
-		return &api.Request{Operation: opAcquire, Key: []byte("host"), TtlMs: 60_000, IsSession: true, IdempotencyKey: []byte("once")}
-	}
-	token := owner.call(newOpening(), statusOK).Token
-	leaseToken := owner.call(&api.Request{Operation: opAcquire, Key: []byte("lease"), TtlMs: 60_000}, statusOK).Token
-	owner.beginLeaseDelay(time.Minute)
-	owner.advanceClock(30 * time.Second)
-	owner = takeOver(t, copyStore(t, owner.store, 0, allHashes, false), 0)
-	owner.advanceClock(31 * time.Second)
-
-	owner.call(&api.Request{Operation: opRenew, Key: []byte("lease"), Token: leaseToken}, statusOK)
-	owner.call(&api.Request{Operation: opRenew, Key: []byte("host"), Token: token}, statusLeaseLost)
-	owner.call(newOpening(), statusLeaseLost)
-	owner.advanceClock(30 * time.Second)
-	token = owner.call(&api.Request{Operation: opAcquire, Key: []byte("host"), IsSession: true}, statusOK).Token
-	owner.call(&api.Request{Operation: opRenew, Key: []byte("host"), Token: token}, statusOK)
-}

@@ -113,7 +113,7 @@ func (s *Store) CommitVersion() ids.Version { return s.version }
 func (s *Store) StateHash() uint64 {
 	s.FinishSplit()
 	return s.getContentHash() + uint64(s.index) + bits.RotateLeft64(uint64(s.version), 21) +
-		bits.RotateLeft64(uint64(s.evictionPoint), 42) + bits.RotateLeft64(s.leaseDelay.remainingMs, 32)
+		bits.RotateLeft64(uint64(s.evictionPoint), 42) + bits.RotateLeft64(s.leaseDelay.remainingMs, 32) + countTrue(s.leaseDelay.isSuspended)<<63
 }
 
 func (s *Store) getContentHash() uint64 { return s.totals.hash + s.outcomes.hash }
@@ -209,11 +209,14 @@ func (s *Store) applyEffect(applied *effect, now time.Duration) {
 		s.evictionPoint, s.jumpVersion, s.retentionFloor = s.version, s.version, s.version
 		s.history.reset(s.version)
 		s.leaseDelay.extend(applied.leaseDelayMs, now)
+		s.leaseDelay.isSuspended = s.leaseDelay.isSuspended || applied.suspendsLeaseDelay
 		if s.evaluator != nil {
 			s.evaluator.wakeWatchers(s.version - ids.Version(applied.argument) - 1)
 		}
 	case effectLeaseDelay:
 		s.leaseDelay.shorten(applied.leaseDelayMs, now)
+	case effectStartLeaseDelay:
+		s.leaseDelay.start(now)
 	case effectReserve:
 		s.applyReserve(applied.argument)
 	case effectNextVersion:

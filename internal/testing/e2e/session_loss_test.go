@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -47,7 +48,7 @@ func (c *testCluster) findKeysOnDisjointNodes(count int) (keys []locatedKey) {
 	return keys
 }
 
-// The session's partition is unavailable for less than its TTL, and a third partition stays lost.
+// The session's partition is unavailable for less than its TTL, and a third partition is lost too.
 func TestAcceptedLossRevokesASessionWhosePartitionIsBrieflyUnavailable(t *testing.T) {
 	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 9, RackCount: 3, PartitionCount: 3})
 	keys := c.findKeysOnDisjointNodes(3)
@@ -63,14 +64,17 @@ func TestAcceptedLossRevokesASessionWhosePartitionIsBrieflyUnavailable(t *testin
 	}
 	c.restart(lostNodes...)
 	waitUntil(t, "the session's partition was unavailable", func() bool { return !c.locate(host.key).IsServing })
-	waitUntil(t, "the job's partition was lost", func() bool { return c.locate(job.key).IsLost })
-	arguments := []string{"partition", "accept-loss", fmt.Sprint(job.partition), "--lease-delay=150m"}
-	expectFailure(t, 1, "the loss is not accepted", "", append(arguments, "--timeout=3s", c.getEndpointsFlag())...)
-	if status := c.locate(job.key); !status.IsLost {
-		t.Fatalf("partition %v is no longer lost, although a session was not revoked", status)
-	}
+	waitUntil(t, "two partitions were lost", func() bool { return c.locate(job.key).IsLost && c.locate(keys[2].key).IsLost })
+	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(job.partition), "--lease-delay=150m")
+	skipping := []string{"session", "revoke-all", "--skip-partitions", fmt.Sprint(keys[2].partition)}
+	expectFailure(t, 1, fmt.Sprint("partition ", host.partition), "", append(skipping, "--timeout=1s", c.getEndpointsFlag())...)
+	expectFailure(t, 1, "session revoke-all", "", "lease", "acquire", job.key, "--holder=next", "--timeout=1s", c.getEndpointsFlag())
+	waitUntil(t, "the status had the suspension", func() bool {
+		output, _ := runCommand(t, "", "status", "--output=json", c.getEndpointsFlag())
+		return strings.Contains(output, "lease_delay_suspended")
+	})
 	done := make(chan struct{})
-	time.AfterFunc(time.Second, func() { // The command lists the partitions meanwhile.
+	time.AfterFunc(time.Second, func() { // The command waits meanwhile.
 		defer close(done)
 		for _, id := range host.nodes {
 			if err := c.Restart(id); err != nil {
@@ -78,7 +82,7 @@ func TestAcceptedLossRevokesASessionWhosePartitionIsBrieflyUnavailable(t *testin
 			}
 		}
 	})
-	c.runUntilAccepted(append(arguments, "--timeout=1m")...)
+	c.runUntilAccepted(append(skipping, "--timeout=1m")...)
 	<-done
 
 	if _, err := session.SetValue(c.ctx, nil); !errors.Is(err, client.ErrLeaseLost) {
@@ -87,10 +91,10 @@ func TestAcceptedLossRevokesASessionWhosePartitionIsBrieflyUnavailable(t *testin
 	if err := lease.Err(); !errors.Is(err, client.ErrLeaseLost) {
 		t.Errorf("the lost lease has error %v, expected %v", err, client.ErrLeaseLost)
 	}
-	expectFailure(t, 1, "lease delay", "", "lease", "acquire", job.key, "--holder=next", "--timeout=1s", c.getEndpointsFlag())
+	expectFailure(t, 1, "for another", "", "lease", "acquire", job.key, "--holder=next", "--timeout=1s", c.getEndpointsFlag())
 }
 
-// No command can revoke a session in the lost partition itself. The lease delay of 0 represents one that the session has outlasted.
+// The lease delay of 0 represents one that the session has outlasted. The command gets only the controller's address.
 func TestAcceptedLossEndsASessionInTheRemainingCopy(t *testing.T) {
 	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 5, RackCount: 5, PartitionCount: 1})
 	host := c.findKeysOnDisjointNodes(1)[0]
@@ -108,7 +112,10 @@ func TestAcceptedLossEndsASessionInTheRemainingCopy(t *testing.T) {
 	for _, name := range lostNodes {
 		c.runUntilAccepted("node", "remove", name, "--lost", "--force")
 	}
-	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(host.partition), "--lease-delay=0")
+	waitUntil(t, "the loss was accepted", func() bool {
+		_, status := runCommand(t, "", "partition", "accept-loss", fmt.Sprint(host.partition), "--lease-delay=0", "--endpoints", c.GetProcess("c1").Address)
+		return status == 0
+	})
 
 	_, err = c.client.TryLock(c.ctx, "job", client.LeaseOptions{})
 	check(t, err)
@@ -117,6 +124,7 @@ func TestAcceptedLossEndsASessionInTheRemainingCopy(t *testing.T) {
 	}
 }
 
+// The controller returns to an image from before the accepted loss, so only the job's partition knows of it.
 func TestAcceptedLossEndsASessionWhoseLostPartitionReturns(t *testing.T) {
 	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 9, RackCount: 3, PartitionCount: 3})
 	keys := c.findKeysOnDisjointNodes(3)
@@ -132,28 +140,30 @@ func TestAcceptedLossEndsASessionWhoseLostPartitionReturns(t *testing.T) {
 	}
 	c.restart(lostNodes...)
 	waitUntil(t, "both partitions were lost", func() bool { return c.locate(job.key).IsLost && c.locate(host.key).IsLost })
-	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(job.partition), "--lease-delay=150m")
+	c.Kill("c1")
+	check(t, os.CopyFS(c.GetProcess("c1").DataDirectory+".saved", os.DirFS(c.GetProcess("c1").DataDirectory)))
+	c.restart("c1")
+	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(job.partition), "--lease-delay=0")
+	if _, err := c.client.Get(c.ctx, job.key); !errors.Is(err, client.ErrNotFound) {
+		t.Fatalf("Get(%q) after the accepted loss: error %v, expected %v", job.key, err, client.ErrNotFound)
+	}
 
-	c.Kill(host.nodes...)
-	for _, id := range host.nodes {
+	returning := append([]string{"c1"}, host.nodes...)
+	c.Kill(returning...)
+	for _, id := range returning {
 		directory := c.GetProcess(id).DataDirectory
 		check(t, os.RemoveAll(directory))
 		check(t, os.Rename(directory+".saved", directory))
 	}
-	c.restart(host.nodes...)
-	_, err = c.client.Get(c.ctx, host.key)
-	check(t, err)
-	if _, err := session.SetValue(c.ctx, nil); !errors.Is(err, client.ErrLeaseLost) {
-		t.Errorf("renewal of a session whose lease is lost: error %v, expected %v", err, client.ErrLeaseLost)
-	}
-
-	// A later epoch ends no session.
-	c.mustRun("lease", "revoke", host.key, "--immediate")
-	session, err = c.client.OpenSession(c.ctx, host.key, client.LeaseOptions{})
-	check(t, err)
-	owner := c.locate(host.key).Owner
-	successor := slices.DeleteFunc(host.nodes, func(node string) bool { return node == owner })[0]
-	c.runUntilAccepted("partition", "move", fmt.Sprint(host.partition), "--to", successor)
+	c.restart(returning...)
 	_, err = session.SetValue(c.ctx, nil)
 	check(t, err)
+	expectFailure(t, 1, "session revoke-all", "", "lease", "acquire", job.key, "--holder=next", "--timeout=1s", c.getEndpointsFlag())
+
+	c.runUntilAccepted("session", "revoke-all")
+	_, err = c.client.TryLock(c.ctx, job.key, client.LeaseOptions{})
+	check(t, err)
+	if _, err := session.SetValue(c.ctx, nil); !errors.Is(err, client.ErrLeaseLost) {
+		t.Errorf("renewal of a session whose lease has another holder: error %v, expected %v", err, client.ErrLeaseLost)
+	}
 }

@@ -7,7 +7,7 @@ func listRecoveryMutants() []mutant {
 			substitution{"node", "ids.Version(epoch.VersionFloor), epoch.LeaseDelayMs)", "ids.Version(epoch.VersionFloor), 0)"},
 		).withScenario("lost-lease"),
 		newMutant("loss-without-version-floor",
-			substitution{"node", "kv.EncodeVersionFloor(ids.Version(epoch.VersionFloor),", "kv.EncodeVersionFloor(0,"},
+			substitution{"node", "kv.EncodeAcceptedLoss(ids.Version(epoch.VersionFloor),", "kv.EncodeAcceptedLoss(0,"},
 		).withScenario("accepted-loss"),
 		newMutant("handoff-in-lease-delay",
 			substitution{"node/kv", "else if e.store.leaseDelay.isActive()", "else if false"},

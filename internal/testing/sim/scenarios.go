@@ -47,6 +47,7 @@ func ListScenarios() []Scenario {
 		{"old-disk", runOldDisk},
 		{"accepted-loss", runAcceptedLoss},
 		{"lost-lease", runLostLease},
+		{"lost-attachment", runLostAttachment},
 		{"controller-disk", runControllerDisk},
 		{"absent-node", runAbsentNode},
 		{"remaining-pair", runRemainingPair},

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/sessions"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -13,13 +14,20 @@ func (s *simulation) readWallClock() time.Time {
 	return time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC).Add(s.now)
 }
 
-// acceptLoss waits until the target partition has restarted from what remains.
+// acceptLoss waits until the target partition has restarted from what remains, and its lease delay has started.
 func (s *simulation) acceptLoss(leaseDelay time.Duration) {
+	s.restartLostPartition(targetKey, leaseDelay)
+	_, err := sessions.RevokeAll(sessionRevoker{s.addClient(), maxOutage})
+	s.require(err == nil, "the revocation of all sessions failed: %v", err)
+}
+
+// restartLostPartition waits until the partition of key has restarted from what remains.
+func (s *simulation) restartLostPartition(key string, leaseDelay time.Duration) {
 	clear(s.observer.stateHashes)
-	s.waitForNextEpoch(func() {
-		recovery := &wire.Recovery{LeaseDelayMs: uint64(leaseDelay.Milliseconds()), WallTimeUs: s.readWallClock().UnixMicro()}
-		s.requestChange(&wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: s.getTarget().Partition, Recovery: recovery}})
-	})
+	info := s.locateKey(key)
+	epoch, recovery := info.Active.Number, &wire.Recovery{LeaseDelayMs: uint64(leaseDelay.Milliseconds()), WallTimeUs: s.readWallClock().UnixMicro()}
+	s.requestChange(&wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: info.Partition, Recovery: recovery}})
+	s.waitUntil(maxOutage, "a new epoch", func() bool { return s.locateKey(key).GetActive().GetNumber() > epoch })
 }
 
 // runLostLease loses the grant of a lock, of which the surviving copy has the previous holder and a waiter. Until the

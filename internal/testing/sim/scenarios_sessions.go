@@ -97,6 +97,7 @@ func (h *sessionHost) openSession() {
 			}
 			h.client.session.Do(&api.Request{
 				Operation: api.Operation_OPERATION_PUT, Key: h.getMemberKey(), SessionKey: options.Key, SessionToken: session.Token(),
+				SessionProof: session.GetSessionProof(),
 			}, w.config.callTimeout, func(result clientcore.Result) {
 				h.hasMemberRecord = h.hasMemberRecord || result.Err == nil && h.session == session
 			})

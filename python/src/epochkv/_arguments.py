@@ -21,6 +21,7 @@ class SessionHandle(Protocol):
 
     key: str
     token: int
+    _session_proof: int
 
     def check_held(self) -> None: ...
 
@@ -28,11 +29,12 @@ class SessionHandle(Protocol):
 
 
 def attach_session(message: Request | TransactionOperation, session: SessionHandle) -> None:
-    """The owner of the key does not check the session, so its handle must be valid."""
+    """The owner of the key does not check that the session lasts, so its handle must be valid."""
     if not hasattr(session, "close"):
         raise InvalidError(f"session is {session!r}: expected the result of open_session")
     session.check_held()
     message.session_key, message.session_token = encode_key(session.key), session.token
+    message.session_proof = session._session_proof
 
 
 def check_timeout(timeout: float) -> float:

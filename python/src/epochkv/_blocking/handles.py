@@ -25,6 +25,7 @@ class Lease:
         self.key = lease.key
         self.token = lease.token
         self.ttl = lease.ttl
+        self._session_proof = lease._session_proof
         self._lease = lease
         self._loop = loop
         self._callbacks = callbacks

@@ -54,6 +54,7 @@ class Lease:
         self._cluster_id: int = request.cluster_id
         self._caller = caller
         self._session = session
+        self._session_proof: int = grant.session_proof
         self._attached: dict[Lease, None] = {}
         self._send_time, self._validity = send_time, self.ttl * _VALID_FRACTION - _MARGIN_SECONDS
         # The first element ends the handle, and is None if the holder has ended it. A list needs no mutex.

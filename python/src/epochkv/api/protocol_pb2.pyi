@@ -41,6 +41,7 @@ OPERATION_RAISE_VERSION: Operation
 OPERATION_RESOLVE: Operation
 OPERATION_ROUTES: Operation
 OPERATION_SHORTEN_LEASE_DELAY: Operation
+OPERATION_START_LEASE_DELAY: Operation
 OPERATION_STREAM: Operation
 OPERATION_TRAFFIC: Operation
 OPERATION_TRANSACTION: Operation
@@ -155,11 +156,12 @@ class Transaction(_message.Message):
     def __init__(self, conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[TransactionOperation, _Mapping]]] = ...) -> None: ...
 
 class TransactionOperation(_message.Message):
-    __slots__ = ["holder", "key", "operation", "session_key", "session_token", "token", "ttl_ms", "value"]
+    __slots__ = ["holder", "key", "operation", "session_key", "session_proof", "session_token", "token", "ttl_ms", "value"]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     OPERATION_FIELD_NUMBER: _ClassVar[int]
     SESSION_KEY_FIELD_NUMBER: _ClassVar[int]
+    SESSION_PROOF_FIELD_NUMBER: _ClassVar[int]
     SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
@@ -168,11 +170,12 @@ class TransactionOperation(_message.Message):
     key: bytes
     operation: Operation
     session_key: bytes
+    session_proof: int
     session_token: int
     token: int
     ttl_ms: int
     value: bytes
-    def __init__(self, operation: _Optional[_Union[Operation, str]] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., token: _Optional[int] = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, operation: _Optional[_Union[Operation, str]] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., token: _Optional[int] = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., session_proof: _Optional[int] = ...) -> None: ...
 
 class Operation(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []

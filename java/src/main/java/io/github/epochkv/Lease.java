@@ -22,6 +22,8 @@ public final class Lease implements AutoCloseable {
     private static final long MAX_RETRY_DELAY = 512 * Clock.MILLISECOND;
 
     final long clusterId;
+    /** Is 0 unless the lease is a session. */
+    final long sessionProof;
     final Client client;
 
     private final Engine engine;
@@ -51,6 +53,7 @@ public final class Lease implements AutoCloseable {
         this.options = options;
         engine = client.engine;
         clusterId = confirmation.request.clusterId;
+        sessionProof = confirmation.response.sessionProof;
         deadlineOwner = options.session == null ? this : options.session.lease;
         deadline = confirmation.firstAttemptAt + getValidity();
         timer = engine.loop.createTimer(this::renew);

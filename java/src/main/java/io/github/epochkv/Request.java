@@ -24,6 +24,7 @@ final class Request {
     static final int SESSION_TOKEN = 151;
     static final int PERMIT_COUNT = 152;
     static final int IS_SESSION = 154;
+    static final int SESSION_PROOF = 159;
     static final int MAX_FRAME_BYTES = 5 << 20;
     /** The largest size of the fields that are not arguments, with the frame's length. */
     static final int MAX_HEADER_BYTES = 160;

@@ -29,6 +29,7 @@ final class Response {
     long requestDelayMillis;
     long routeRevision;
     boolean needsConnection;
+    long sessionProof;
     /** The partitions that replace the addressed one. The client sets them itself, in place of an answer. */
     List<Long> children = List.of();
 
@@ -110,6 +111,7 @@ final class Response {
             case 120 -> requestDelayMillis = input.getNumber();
             case 121 -> routeRevision = input.getNumber();
             case 130 -> needsConnection = input.getNumber() != 0;
+            case Request.SESSION_PROOF -> sessionProof = input.getNumber();
             default -> entry.decodeSharedField(field, input);
         }
     }

@@ -53,5 +53,6 @@ public final class Session implements AutoCloseable {
     /** The fields have the same numbers in a request and in an operation of a transaction. */
     void encodeName(Encoder output) {
         output.putText(Request.SESSION_KEY, getKey()).putNumber(Request.SESSION_TOKEN, getToken());
+        output.putNumber(Request.SESSION_PROOF, lease.sessionProof);
     }
 }
