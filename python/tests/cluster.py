@@ -87,8 +87,8 @@ def is_listening(address):
 
 
 def iterate_free_addresses():
-    """Avoids the ephemeral ports, which another test's connection could take before a server listens."""
-    for port in random.sample(range(30000, 32768), 100):
+    """Avoids the ephemeral ports and those of `epochkv dev`, which another test could take before a server listens."""
+    for port in random.sample(range(32000, 32768), 100):
         with contextlib.suppress(OSError):
             socket.create_server(("127.0.0.1", port)).close()
             yield f"127.0.0.1:{port}"

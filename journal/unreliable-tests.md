@@ -1,0 +1,50 @@
+# Tests that failed by chance
+
+## The problem
+
+Three of four runs of `.ci/run race` failed in `internal/cli`, with different tests. Most had exit status 5 from a `lock` that a signal or `--wait` had ended:
+"the lease may be taken until its TTL ends". The same tests had passed 99 commits earlier.
+
+All figures are single runs under the race detector, on 9 cores of a guest with a load average above 200 and about 15% of steal time. They show the cause, and are no benchmark.
+
+## The cause
+
+The package runs its clusters and most commands in one process. `get`, `put`, `list`, `watch` and `txn` each started a tuner of the garbage collector, which changes the whole process.
+Since [huge pages](thread-pool.md#the-stalls), a tuner that finds 64 MiB of live heap allocates 4 GiB once, and forces a collection. So from the moment at which
+enough clusters were running, every such command did that, and all clusters stopped meanwhile. A real command has one tuner, and was not affected.
+
+`GOGC` disables the tuner, so one binary gave both columns. It ran with `-short -parallel 32` and `GODEBUG=gctrace=1`.
+
+| | With the tuners | `GOGC=100` |
+|---|---|---|
+| Forced collections of a heap above 4,000 MB | 39 | 0 |
+| Longest stop of the world; collections with one above 500 ms | 1,241 ms; 25 | 21 ms; 0 |
+| Longest withdrawal of a `lock` | 1,960 ms | 466 ms |
+| Time of the run | 179 s | 62 s |
+
+Both runs got a stray SIGTERM after 60 s, which failed a test of the first, so the last row is only a rough guide.
+
+## What changed
+
+| Change | Gain |
+|---|---|
+| Only `cli.Main` tunes the collector, and `cli.Run` does not. | The cause is gone. The package then passed with `-parallel 32` on those 9 cores. |
+| `lock` waits for its withdrawal for up to 5 s, instead of 500 ms. | Its exit aborts the withdrawal, which needs up to two commits. Here single fsyncs took up to 981 ms, and a failover takes longer than 500 ms too. `TestLockLeavesTheQueueThroughAStallOfOneSecond` fails without the change. |
+| `.ci/run` calls `sync` after each stage, and after compiling for the race detector. | Not measured. This guest writes dirty pages back after 10 minutes, and so during the stages that bound real time. Beside the writeback of 2 GB, an fsync took up to 512 ms. |
+
+A signalled `lock` now takes up to 5 s to exit in an outage. We did not wait for the whole `--timeout` of 15 s, since container runtimes send SIGKILL after 10 s.
+A second signal cannot shorten the wait either: `timeout` sends each signal twice, to the child and to its process group.
+The library's default stays at 500 ms, because a program that keeps running completes the withdrawal in the background.
+
+## What we had wrong
+
+- **"The tests lack CPU time."** A lower `-parallel` helped only because fewer clusters reach 64 MiB less often. Six ordinary tests together stayed at 22 MB, and took 5 s with or without the tuners.
+- **"It is the thread pool."** In-process clusters have no event loops.
+- **"It is the disk."** With 2 GB of writeback at a time beside them, the two signal tests passed three of three runs on that disk, as they did on tmpfs.
+- **"A withdrawal is lost."** The failed test had already seen the key free, and the withdrawals that we timed were only late.
+
+## A count of 2,475
+
+`TestBulkCommandsSelectByHolderAndPrefix` once printed `deleted 2475` for 2,500 keys. It did not check the `Batch` that wrote them. In that run's log, two disks counted as stalled and
+a partition failed over during the batch, and no epoch changed during the deletes. So we infer that 25 writes had reached their timeout of 15 s. The test now checks the batch.
+To exclude a wrong count, we ran `delete --prefix` of 2,500 keys 60 times, and killed and restarted a node during 53 of them. Each printed 2500, and left no key.
