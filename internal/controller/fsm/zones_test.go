@@ -318,3 +318,25 @@ func TestReturningZoneGetsOwnersWhileItsCopiesMoveBack(t *testing.T) {
 		t.Errorf("%d copies were rebuilt before the return and %d after it, expected some and none", repairedCount, c.transferCount-repairedCount)
 	}
 }
+
+func TestOverloadedZoneGetsOwnersBackOnlyIfMostNodesAreOverloaded(t *testing.T) {
+	c := newZonedCluster(t)
+	for _, n := range c.listZone("z0") {
+		n.kill()
+	}
+	c.run(10 * time.Second)
+	for _, n := range c.listZone("z0") {
+		n.start()
+		n.setSpeed(overloaded, 1000)
+	}
+	c.run(20 * time.Second)
+	if count := c.countOwnedIn("z0"); count > 4 {
+		t.Fatalf("the overloaded zone owns %d partitions beside idle zones, expected at most one for each node", count)
+	}
+	for _, n := range c.nodes {
+		n.setSpeed(overloaded, 1000)
+	}
+	c.waitUntil(18*time.Second, "the return of the owners", func() bool { return c.countOwnedIn("z0") >= 24 })
+	c.run(2 * time.Second)
+	c.expectNoEpochChange(30 * time.Second)
+}

@@ -28,6 +28,12 @@ func (h *View) IsSaturated(n *state.Node) bool {
 	return h.IsOverloaded(n) || h.GetSustainedDelay(n) >= saturatedDelayFactor*h.policy.SlowNodeDelay
 }
 
+// AreMostNodesSaturated counts only the nodes with a recent report.
+func (h *View) AreMostNodesSaturated() bool {
+	saturatedCount := state.CountFunc(h.Nodes, func(n *state.Node) bool { return h.HasRecentReport(n) && h.IsSaturated(n) })
+	return 2*saturatedCount > state.CountFunc(h.Nodes, h.HasRecentReport)
+}
+
 // SetOwnerLimit records that n has been saturated with more than count partitions.
 func (h *View) SetOwnerLimit(n *state.Node, count int) {
 	h.GetHealth(n).ownerLimit = ownerLimit{count, h.clock.Now()}

@@ -62,19 +62,15 @@ func (r *round) smoothLoads(elapsed time.Duration) {
 // markBusyNodes sets isBusy. A burst ends before it counts. While most nodes are saturated none is busy, since their
 // rates then show what they admit, and a handover would only add redirects.
 func (r *round) markBusyNodes() {
-	totalLoad, heardCount, saturatedCount := 0.0, 0, 0
+	totalLoad, heardCount, areMostSaturated := 0.0, 0, r.health.AreMostNodesSaturated()
 	for _, n := range r.Nodes {
-		if !r.health.HasRecentReport(n) {
-			continue
-		}
-		totalLoad, heardCount = totalLoad+r.GetPlanning(n).reportedLoad, heardCount+1
-		if r.health.IsSaturated(n) {
-			saturatedCount++
+		if r.health.HasRecentReport(n) {
+			totalLoad, heardCount = totalLoad+r.GetPlanning(n).reportedLoad, heardCount+1
 		}
 	}
 	busyLoad := max(placement.BusyRatio*totalLoad/float64(max(heardCount, 1)), r.getMinHandoverLoad())
 	for _, n := range r.Nodes {
-		if r.GetPlanning(n).reportedLoad > busyLoad && 2*saturatedCount <= heardCount {
+		if r.GetPlanning(n).reportedLoad > busyLoad && !areMostSaturated {
 			r.GetPlanning(n).isBusy = r.hasPassed(r.GetPlanning(n).busyTime.Start(r.now) + r.policy.BalanceDelay)
 		} else {
 			r.GetPlanning(n).isBusy = false

@@ -19,9 +19,9 @@ const (
 )
 
 // getOwnerLimit returns the number of partitions up to which balancing may give n ownership, or 0 for any number.
-// An overloaded node gets no more.
+// An overloaded node gets no more, unless its zone is returning to a saturated cluster, whose other zones carry its share.
 func (c *planning) getOwnerLimit(n *state.Node) int {
-	if c.health.IsOverloaded(n) {
+	if c.health.IsOverloaded(n) && (!c.isReturning(n.Info.Zone) || !c.health.AreMostNodesSaturated()) {
 		return max(c.GetPlanning(n).OwnerCount, 1)
 	}
 	return c.health.GetOwnerLimit(n)

@@ -61,12 +61,12 @@ func (r *round) isAnyZoneReturning() bool {
 }
 
 // isReturning reports whether zone owns less than three quarters of its nodes' share of the partitions.
-func (r *round) isReturning(zone string) bool {
-	nodes, ownerCount := r.health.ListZone(zone), 0
+func (c *planning) isReturning(zone string) bool {
+	nodes, ownerCount := c.health.ListZone(zone), 0
 	for _, n := range nodes {
-		ownerCount += r.GetPlanning(n).OwnerCount
+		ownerCount += c.GetPlanning(n).OwnerCount
 	}
-	return 4*ownerCount*(len(r.Nodes)-r.RemovedCount) < 3*len(r.allPartitions)*len(nodes)
+	return 4*ownerCount*(len(c.Nodes)-c.RemovedCount) < 3*c.Partitions.Len()*len(nodes)
 }
 
 // reducePeers starts exchanges of copies in a cluster with zones whose nodes are all calm, and returns false if there is none.
