@@ -340,3 +340,22 @@ func TestOverloadedZoneGetsOwnersBackOnlyIfMostNodesAreOverloaded(t *testing.T) 
 	c.run(2 * time.Second)
 	c.expectNoEpochChange(30 * time.Second)
 }
+
+func TestReturnOfAZoneResumesAsSoonAsASlowLinkRecovers(t *testing.T) {
+	c := newZonedCluster(t)
+	for _, n := range c.listZone("z0") {
+		n.kill()
+	}
+	c.run(10 * time.Second)
+	for _, n := range c.listZone("z0") {
+		n.start()
+	}
+	c.waitUntil(18*time.Second, "the first handover", func() bool { return c.countOwnedIn("z0") > 0 })
+	c.degradeLinks(c.listZone("z1")[:1], c.listZone("z2")[:1], slowLink)
+	c.run(1500 * time.Millisecond)
+	for _, n := range c.nodes {
+		n.links = nil
+	}
+	count := c.countOwnedIn("z0")
+	c.waitUntil(2*time.Second, "the next handover", func() bool { return c.countOwnedIn("z0") > count })
+}

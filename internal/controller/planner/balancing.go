@@ -36,6 +36,7 @@ func (r *round) balance() {
 		return
 	}
 	if r.isZoneInDoubt() {
+		r.schedulePlanning(r.now) // The links of a busy cluster are often bad for only one report.
 		return
 	}
 	if len(r.impairedZones) > 0 {
