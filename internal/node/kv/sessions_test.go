@@ -163,4 +163,3 @@ func TestExtensionsNeedClusterVersion4(t *testing.T) {
 		owner.call(request, statusInvalid)
 	}
 }
-
