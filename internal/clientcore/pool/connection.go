@@ -141,6 +141,9 @@ func (p *Pool) Transmit(target *Peer, request *api.Request) {
 
 // AcceptResponse records that the connection to sender has delivered a response.
 func (p *Pool) AcceptResponse(sender *Peer, now time.Duration) (hasRecovered bool) {
+	if p.isolatedSince != 0 && now-p.isolatedSince >= UnreachableDelay {
+		p.ReconnectedAt = now
+	}
 	if hasRecovered = sender.IsSuspected(); hasRecovered {
 		if p.GetSuspicionAge(sender) >= UnreachableDelay {
 			p.ReconnectedAt = now
@@ -150,12 +153,13 @@ func (p *Pool) AcceptResponse(sender *Peer, now time.Duration) (hasRecovered boo
 	if sender.link != linkOpen {
 		sender.link, sender.openedAt = linkOpen, now
 	}
-	sender.HeardAt, sender.responseDueAt, sender.silentSince = now, 0, 0
+	sender.HeardAt, sender.responseDueAt, sender.silentSince, p.isolatedSince = now, 0, 0, 0
 	return hasRecovered
 }
 
 func (p *Pool) suspect(peer *Peer, evidence health, cause error) {
 	peer.health, peer.LastError, peer.SuspectedAt = evidence, cause, cmp.Or(peer.SuspectedAt, p.scheduler.Now())
+	p.isolatedSince = cmp.Or(p.isolatedSince, p.scheduler.Now())
 }
 
 // replaceSilentConnection never abandons a handshake that is making progress, unless a new dial of that address is the

@@ -69,6 +69,9 @@ func (p *Pool) Monitor(peer *Peer, dueAt, renewalDeadline time.Duration) (nextAt
 			peer.SuspectedAt, peer.RetryAt = now, max(peer.RetryAt, now+MinRetryInterval)
 		}
 		if now >= peer.RetryAt {
+			if peer.health == healthSilent {
+				return p.pingSilentNode(peer, now)
+			}
 			p.Ping(peer)
 		}
 		return peer.RetryAt

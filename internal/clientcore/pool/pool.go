@@ -46,7 +46,7 @@ type cluster struct {
 	Peers []*Peer
 	// Latency covers the answers of all nodes.
 	Latency TimeoutEstimator
-	// ReconnectedAt is the last time at which a node has responded that was suspected for UnreachableDelay.
+	// ReconnectedAt is the last time at which a response has ended a silence of UnreachableDelay, of one node or of all.
 	ReconnectedAt time.Duration
 
 	peers map[string]*Peer
@@ -58,7 +58,10 @@ type cluster struct {
 	pause, pauseExpiresAt time.Duration
 	// lastReporter is the last node that has reported its request delay, or nil.
 	lastReporter *Peer
-	dials        dialSchedule
+	// isolatedSince is the time of the first suspicion since the last response of any node, or 0.
+	isolatedSince time.Duration
+	dials         dialSchedule
+	pingBudget    pingBudget
 }
 
 // New returns a Pool.

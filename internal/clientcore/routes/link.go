@@ -35,6 +35,9 @@ func (r *Router) AcceptResponse(address string, response *api.Response, route *R
 		}
 		r.wake()
 	}
+	if r.pool.RefillPingBudget(now) {
+		r.wake()
+	}
 	if response.IsFromBusyNode() {
 		r.pool.RecordPause(response.GetPause(), now)
 	}
