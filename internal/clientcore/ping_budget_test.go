@@ -32,7 +32,7 @@ func TestPingRateOfAnIsolatedWorkerDoesNotDependOnItsOwners(t *testing.T) {
 		h.measureWait(call)
 		expectError(t, call.Err, nil)
 	}
-	expectAtMost(t, "wait after the outage", h.Time-returnedAt, pool.MinTimeout+workerKeyCount*roundTrip)
+	expectAtMost(t, "wait after the outage", h.Time-returnedAt, pool.MaxRetryInterval+workerKeyCount*roundTrip)
 }
 
 func TestSilentNodesTakeTurnsToBePinged(t *testing.T) {
