@@ -67,3 +67,16 @@ func TestWorkerRenewsAtItsOwnersAfterAnOutageOfAnyLength(t *testing.T) {
 		expectAtMost(t, fmt.Sprintf("relayed renewal count after %v", outage), len(relayed), 2)
 	}
 }
+
+func TestRequestFromAnOutageIsResentAlthoughItsOwnerReportsADelay(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	for _, address := range []string{"a", "b", "c"} {
+		h.Silent[address] = true
+	}
+	call := h.start(newPut("k"), 0)
+	h.Advance(2 * time.Second)
+	h.answerPing("a", &api.Response{RequestDelayMs: 2000})
+	expectAtMost(t, "wait after the outage", h.measureWait(call), 10*roundTrip)
+	expectError(t, call.Err, nil)
+}

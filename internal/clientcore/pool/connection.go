@@ -142,7 +142,7 @@ func (p *Pool) Transmit(target *Peer, request *api.Request) {
 // AcceptResponse records that the connection to sender has delivered a response.
 func (p *Pool) AcceptResponse(sender *Peer, now time.Duration) (hasRecovered bool) {
 	if p.isolatedSince != 0 && now-p.isolatedSince >= UnreachableDelay {
-		p.ReconnectedAt = now
+		p.ReconnectedAt, p.IsolationEndedAt = now, now
 	}
 	if hasRecovered = sender.IsSuspected(); hasRecovered {
 		if p.GetSuspicionAge(sender) >= UnreachableDelay {

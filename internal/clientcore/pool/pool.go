@@ -48,6 +48,8 @@ type cluster struct {
 	Latency TimeoutEstimator
 	// ReconnectedAt is the last time at which a response has ended a silence of UnreachableDelay, of one node or of all.
 	ReconnectedAt time.Duration
+	// IsolationEndedAt is the last such time for all nodes. Requests that were due earlier are lost, and not queued.
+	IsolationEndedAt time.Duration
 
 	peers map[string]*Peer
 	// lastSender saves a lookup in peers for each further response of a batch.

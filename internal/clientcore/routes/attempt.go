@@ -84,7 +84,7 @@ func (r *Router) HandleRedirect(sent Attempt, response *api.Response) {
 // that its target no longer has it. Otherwise it may only be slow, and a second one would queue behind it.
 func (r *Router) IsLost(sent Attempt) bool {
 	target := r.SelectTarget(sent.Route)
-	return !target.IsSuspected() && (target != sent.Target || target.IsLost(sent.DueAt))
+	return !target.IsSuspected() && (target != sent.Target || sent.DueAt < r.pool.IsolationEndedAt || target.IsLost(sent.DueAt))
 }
 
 // GetTimeout returns the time for which the node at address may be silent.
