@@ -40,8 +40,8 @@ type Lease struct {
 	next *Lease
 	// isShared is set if the key can have other holders.
 	isShared bool
-	// hasPhase is set once the time of the first renewal is chosen.
-	hasPhase bool
+	// scheduledAt is the last time at which that of the next renewal was chosen, or 0.
+	scheduledAt time.Duration
 	attachment
 }
 

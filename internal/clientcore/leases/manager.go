@@ -3,6 +3,8 @@
 package leases
 
 import (
+	"time"
+
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/calls"
 	"github.com/epochkv/epochkv/internal/clientcore/pool"
@@ -13,6 +15,8 @@ import (
 type Owners interface {
 	// FindOwner returns the owner of the partition that contains hash, or nil if that is not known.
 	FindOwner(hash uint64) *pool.Peer
+	// GetIsolationEnd returns the last time at which a response has ended the silence of all nodes, or 0.
+	GetIsolationEnd() time.Duration
 }
 
 // Manager holds the leases and lock waiters of one client. It implements calls.Observer.

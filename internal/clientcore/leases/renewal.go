@@ -28,15 +28,15 @@ type renewalGroup struct {
 // renewalGroups holds an owner's newest group for the TTLs of each bit length.
 type renewalGroups map[int]renewalGroup
 
-// chooseRenewalTime returns a time in the second half of the renewal period that starts at confirmedAt. The first
-// renewal can have any time in it, so that a fleet that has started together does not stay in phase.
+// chooseRenewalTime returns a time in the second half of the renewal period that starts at confirmedAt. The first renewal, and
+// the first after the client's isolation, can have any time in it, so that a fleet that has started or returned together does not stay in phase.
 func (l *Lease) chooseRenewalTime(confirmedAt time.Duration) time.Duration {
 	m, period := l.manager, l.ttl/renewalsPerTTL
 	minDelay, newDelay := period/2, m.scheduler.AddJitter(period)
-	if !l.hasPhase {
-		l.hasPhase = true
+	if l.scheduledAt <= m.owners.GetIsolationEnd() {
 		minDelay, newDelay = 0, time.Duration(m.scheduler.Random.Int64N(int64(period)))+1
 	}
+	l.scheduledAt = m.scheduler.Now()
 	owner := m.owners.FindOwner(routing.HashKey(l.key))
 	if owner == nil {
 		return confirmedAt + newDelay

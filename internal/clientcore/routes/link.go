@@ -111,3 +111,6 @@ func (r *Router) endRequests(peer *pool.Peer, mayHaveSent bool, cause error) {
 	}
 	r.wake()
 }
+
+// GetIsolationEnd returns the last time at which a response has ended the silence of all nodes, or 0.
+func (r *Router) GetIsolationEnd() time.Duration { return r.pool.IsolationEndedAt }

@@ -80,3 +80,23 @@ func TestRequestFromAnOutageIsResentAlthoughItsOwnerReportsADelay(t *testing.T) 
 	expectAtMost(t, "wait after the outage", h.measureWait(call), 10*roundTrip)
 	expectError(t, call.Err, nil)
 }
+
+func TestRenewalsAreSpreadAgainAfterAnOutage(t *testing.T) {
+	const period = api.DefaultTTL / 4
+	h := newHarness(t, 1, Config{})
+	holder := h.holdLease(api.DefaultTTL)
+	shortestDelay := period
+	for range 20 {
+		deadline := holder.lease.Deadline()
+		h.Silent["a"], h.Silent["b"], h.Silent["c"] = true, true, true
+		h.Advance(period + 2*time.Second)
+		clear(h.Silent)
+		h.RunUntil("the delayed renewal", func() bool { return holder.lease.Deadline() > deadline })
+		for range 2 {
+			deadline = holder.lease.Deadline()
+			h.RunUntil("a renewal", func() bool { return holder.lease.Deadline() > deadline })
+			shortestDelay = min(shortestDelay, holder.lease.Deadline()-deadline)
+		}
+	}
+	expectAtMost(t, "shortest time between two renewals", shortestDelay, period/4)
+}
