@@ -13,6 +13,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [The simulator](simulator.md)
 - [Twice the rate on 48 machines](full-size.md)
 - [The target on separate machines](target-size.md)
+- [The reconnection of a whole fleet](reconnection.md)
 - [Native protocol version 3](protocol-version-3.md)
 
 ## Replication and failover

@@ -89,6 +89,7 @@ func TestRenewalsAreSpreadAgainAfterAnOutage(t *testing.T) {
 	for range 20 {
 		deadline := holder.lease.Deadline()
 		h.Silent["a"], h.Silent["b"], h.Silent["c"] = true, true, true
+		h.start(newGet("k"), 0) // The owner is then suspected, so the renewal first leaves after the outage.
 		h.Advance(period + 2*time.Second)
 		clear(h.Silent)
 		h.RunUntil("the delayed renewal", func() bool { return holder.lease.Deadline() > deadline })
