@@ -188,3 +188,54 @@ Half of an idle node's CPU time is the Go runtime's monitor thread, which polls 
 - The scaling curve was not measured again with pacing, nor full size on 8-core machines with shared threads.
 - Loading 20 GB once failed on one generator: a put was refused for 15 s, because a node's disk was behind.
 - Servers wrote their log within a turn, so a blocked standard error would have stalled them. That was not observed, and the log is now queued.
+
+## The published figures of 0.1.0
+
+The manual had these two sections until 0.4.0, which did not repeat them. Each figure is from one run, and no checked history had a violation.
+
+### Scaling
+
+Each pair of 8-core machines ran one node with `--event-loops 1` and one generator. For each node there were 12,500 leases
+and 833 workers, with `--skew 0`, for 6 s. The table has the answered ops/s and the write p99.
+Each history was checked, with about 5% linearized, and more where calls timed out. The history of the last cell lacks 65% of its final read.
+
+![Throughput against nodes](scale/scaling.svg)
+
+| Offered for each node | 6 nodes | 12 | 24 | 48 |
+|---|---|---|---|---|
+| 15,000 | 90,000; 32 ms | 180,000; 64 ms | 361,000; 60 ms | 721,000; 111 ms |
+| 22,000 | 132,000; 30 ms | 264,000; 85 ms | 528,000; 183 ms | 1,048,000; 1.0 s |
+| 30,000 | 180,000; 39 ms | 361,000; 162 ms | 688,000; 3.7 s | 1,042,000; timeouts |
+| 40,000 | 240,000; 66 ms | 479,000; 606 ms | 802,000; timeouts | 833,000; timeouts |
+
+Six nodes were not saturated. A server used 0.9 to 1.3 of its 8 cores on average, and as much at 48 nodes as at 6 for the same rate.
+
+### 1,000 machines
+
+4,000 nodes with `--event-loops 0` on 970 machines with one core, in 20 racks; 16,384 partitions; 5 controllers with 4 cores; 24 generators
+and one machine that collects. 4,000 workers and 24 schedulers offered 24,000 ops/s on 60,000 leases for 185 s, half of them reads, with
+`--skew 0`. Machines were lost by SIGSTOP, all at the same instant.
+
+![Latency on 1,000 machines](scale/thousand-machines.svg)
+
+| Measure | 1,000 machines | 100 machines, 400 nodes, a tenth of the load |
+|---|---|---|
+| From `bootstrap` to healthy | 5.9 s | 1.4 s |
+| New clients find their routes and acquire their leases | 7.2 s | 3.6 s |
+| Write p50, p99 over the whole run | 6, 33 ms | 7, 56 ms |
+| A rack lost (5% of the machines): longest wait; three copies after | 1.9 s; 43 s | 0.9 s; 39 s |
+| Then 10% of the machines: longest wait | 2.1 s (100 machines in 19 racks) | 1.4 s (one rack) |
+| 15 s later the leader: a new one; three copies, counted from the 10% | Within 1.7 s; 64 s | Within 1 s; 54 s |
+| Failed operations, lost leases | 0, 0 | 0, 0 |
+| Linearized | 100% of 5.2 million | 100% of 491,000 |
+| The leader before any fault, a status poll included | 0.65 cores, 204 MiB, 5.5 MB/s each way | 0.09 cores |
+| A node | 0.05 cores, 33 MiB | 0.06 cores with one event loop |
+
+The simulator runs the same sizes with all its checks, and loses a tenth of the nodes together with the leader
+(`go test ./internal/testing/sim -run '^$' -bench Scale -benchtime 1x -timeout 1h`; 10 minutes for the largest on a busy machine).
+The traffic from the controller grows with nodes plus partitions, and not with their product:
+
+| Nodes, partitions | Sent at start | Idle, each second | Failover |
+|---|---|---|---|
+| 1,000, 4,096 | 6.1 MB | 980 reports, 350 KB | 0.54 s, 0.8 MB |
+| 4,000, 16,384 | 23.6 MB | 4,000 reports, 1.5 MB | 0.54 s, 2.3 MB |
