@@ -45,7 +45,7 @@ func (a *applier) applyEntries(store *kv.Store, log *replication.Log, prefetched
 func (p *partition) isApplyDue() bool {
 	applied, committed := p.store.AppliedIndex(), p.copy.CommitIndex()
 	return committed > applied && !p.store.IsSplitting() && (p.serving != nil || p.needsApply || committed-applied >= maxUnappliedCount ||
-		p.copy.Log().CountBytes(applied, committed) >= maxUnappliedBytes)
+		p.isHashDue() || p.copy.Log().CountBytes(applied, committed) >= maxUnappliedBytes)
 }
 
 // prefetchCommitted loads the records that the dirty partitions are about to apply entries to.
@@ -113,6 +113,7 @@ func (p *partition) compareStateHash() {
 		p.matchedHashAt = replication.Position{Epoch: p.expectedHashEpoch, Index: p.expectedHashIndex}
 	}
 	p.shard.counters.HashComparisons++
+	p.awaitsHashComparison = false
 	previousEpoch := p.getHashMismatchEpoch()
 	p.hasHashMismatch, p.comparedHashEpoch, p.expectedHashIndex = actual != p.expectedHash, p.expectedHashEpoch, 0
 	// The result must outlast a restart, because a rollback of the controller erases the record there.

@@ -135,6 +135,7 @@ func (l *copyLoader) split() (children []*copyLoader) {
 func (l *copyLoader) finish() error {
 	p, s, state := l.partition, l.partition.set, l.members[0]
 	p.store.SetReplaying(false)
+	p.awaitsHashComparison = true
 	promised := ids.Epoch(state.PromisedEpoch)
 	switch {
 	case l.damage == nil:

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -99,5 +101,78 @@ func TestMismatchOutlastsARestart(t *testing.T) {
 	c.runSteps("restart C\nnotify C")
 	if report := c.machines[2].node.ListCopyReports()[0]; report.HasHashMismatch {
 		t.Errorf("report {%v} after a match and a restart, expected no has_hash_mismatch", report)
+	}
+}
+
+// newDivergedCluster returns a cluster in which B has stored "wrong" for x, with valid checksums, and the others "right".
+// The next periodic comparison is 2 settleDurations or more away.
+func newDivergedCluster(t *testing.T) *cluster {
+	c := newCluster(t)
+	c.checker.isDisabled = true
+	c.runSteps("write A value=right")
+	var envelope wire.Envelope
+	if err := envelope.UnmarshalVT(bytes.Replace(c.takeMessage("right"), []byte("right"), []byte("wrong"), 1)); err != nil {
+		t.Fatal(err)
+	}
+	envelope.Peer.Appends[0].Checksum = replication.ComputeAppendChecksum(envelope.Peer.Appends[0])
+	c.machines[1].receive(encodeMessage(t, &envelope))
+	c.runSteps("settle A B C")
+	return c
+}
+
+// readAtReplica returns the response of m to a read of x, which has none if m still holds it after 100 ms.
+func (c *cluster) readAtReplica(m *machine) *api.Response {
+	read := c.sendRequest(m, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte("x"), AllowReplica: true}, "read")
+	c.settle(c.machines, 100*time.Millisecond)
+	return read.response
+}
+
+func TestRestartedReplicaIsComparedBeforeItAnswersOrIsInSync(t *testing.T) {
+	c := newDivergedCluster(t)
+	owner, wrong, correct := c.machines[0], c.machines[1], c.machines[2]
+	for _, replica := range []*machine{wrong, correct} {
+		c.runSteps("restart " + replica.name)
+		c.notify([]*machine{replica})
+		if report := replica.node.ListCopyReports()[0]; !report.AwaitsHashComparison {
+			t.Errorf("%s reports {%v} after its restart, expected awaits_hash_comparison", replica.name, report)
+		}
+		c.notify(c.machines)
+		for isInSync := false; !isInSync; isInSync = slices.Contains(owner.node.ListCopyReports()[0].InSyncFollowers, replica.number) {
+			c.settle(c.machines, host.TickInterval)
+		}
+		if report := replica.node.ListCopyReports()[0]; report.AwaitsHashComparison || report.HasHashMismatch != (replica == wrong) {
+			t.Errorf("%s reports {%v} once it is in sync, expected a comparison with has_hash_mismatch %t", replica.name, report, replica == wrong)
+		}
+		if response := c.readAtReplica(replica); (response.GetStatus() == api.Status_STATUS_OK) != (replica == correct) {
+			t.Errorf("%s answers a read with {%v}, expected a value only from %s", replica.name, response, correct.name)
+		}
+	}
+}
+
+func TestRestartedReplicaAnswersNoReadIfTheStateHashIsLost(t *testing.T) {
+	c := newDivergedCluster(t)
+	c.runSteps("restart B\nnotify A B C")
+	for range 10 {
+		c.deliver(func(sent message) bool {
+			var envelope wire.Envelope
+			return envelope.UnmarshalVT(sent.payload) == nil && sent.to != controllerName && len(envelope.Peer.GetAppends()) == 0
+		})
+		c.inFlight = nil
+		c.runSteps("sync A B C")
+	}
+	if response := c.readAtReplica(c.machines[1]); response.GetStatus() == api.Status_STATUS_OK {
+		t.Errorf("B answers a read with {%v} before its first comparison, expected a redirect", response)
+	}
+}
+
+func TestReplicasCompareWithANewOwnerAtItsActivation(t *testing.T) {
+	c := newDivergedCluster(t)
+	c.runSteps("begin owner=B A B C\nnotify A B C\nsettle A B C\nactivate\nnotify A B C")
+	c.deliverBetween("B", "A")
+	c.deliverBetween("B", "C")
+	for _, replica := range []*machine{c.machines[0], c.machines[2]} {
+		if report := replica.node.ListCopyReports()[0]; !report.HasHashMismatch {
+			t.Errorf("%s reports {%v} after the first message of the serving owner, expected has_hash_mismatch", replica.name, report)
+		}
 	}
 }

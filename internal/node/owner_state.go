@@ -59,7 +59,7 @@ func (p *partition) startServing() {
 	o.evaluator.SetLeaseMonitor(&p.shard.leaseMonitor)
 	o.evaluator.JoinFeed(&p.set.feed, p.id, o)
 	// An owner compares no hash, so nothing else would clear a mismatch. If it has diverged, its replicas report that.
-	p.serving, p.hasHashMismatch = o, false
+	p.serving, p.hasHashMismatch, p.awaitsHashComparison = o, false, false
 	p.shard.logger.Debug("serving", "partition", p.id, "epoch", o.epoch)
 	if s := p.shard; p.copy.IsServingProvisionally() {
 		s.partitionMap.markProvisional(p.id, uint64(o.epoch))
@@ -194,6 +194,7 @@ func (o *ownerState) advance(now time.Duration) {
 	o.evaluator.TakeReady(leaseTime, budgetBytes, o.visitReady)
 	if now-o.hashSharedAt >= s.tuning.HashInterval {
 		o.hashSharedAt = now
-		p.copy.ShareStateHash(p.store.AppliedIndex(), p.store.StateHash())
+		p.copy.RepeatStateHash()
 	}
+	p.copy.OfferStateHash(p.store.AppliedIndex(), p.store.StateHash())
 }

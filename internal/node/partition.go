@@ -55,6 +55,8 @@ type partition struct {
 	comparedHashEpoch ids.Epoch
 	// matchedHashAt has the owner's epoch and the index of the last comparison that found equal hashes.
 	matchedHashAt replication.Position
+	// awaitsHashComparison is set while the state is as loaded from the disk, and no other copy has confirmed it.
+	awaitsHashComparison bool
 
 	reported     reportSummary
 	requestCount uint64

@@ -138,7 +138,7 @@ func (p *partition) fork() {
 		child.copy = p.copy.Fork(child.id, child, child.stopServing)
 		child.files, child.clock, child.hasRestoredPromise = p.files.inherit(), p.clock, p.hasRestoredPromise
 		child.logMarks = slices.Clone(p.logMarks)
-		child.hasCaughtUp = p.hasCaughtUp
+		child.hasCaughtUp, child.awaitsHashComparison = p.hasCaughtUp, p.awaitsHashComparison
 		s.addPartition(child)
 		child.markDirty()
 	}

@@ -48,7 +48,8 @@ type replicaReadQueue struct {
 // Only the owner's lease clock tells a lease's remaining time.
 func (p *partition) canServeAsReplica(request *api.Request) bool {
 	return request.AllowReplica && request.Operation == api.Operation_OPERATION_GET && !request.WithLeaseTimes &&
-		p.copy.CanServeReads(ids.Epoch(request.Epoch)) && !p.hasHashMismatch && p.isOwnerReachable() && !p.store.IsSplitting()
+		p.copy.CanServeReads(ids.Epoch(request.Epoch)) && !p.hasHashMismatch && !p.awaitsHashComparison &&
+		p.isOwnerReachable() && !p.store.IsSplitting()
 }
 
 // queueReplicaRead queues or rejects a request for which canServeAsReplica holds.

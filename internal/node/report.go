@@ -18,6 +18,9 @@ type reportSummary struct {
 	isSplitting        bool
 	hasLeaseDelay      bool
 	isDelaySuspended   bool
+
+	awaitsHashComparison bool
+	hashMismatchEpoch    ids.Epoch
 }
 
 // checkReport makes a report due if the copy has changed since the last one.
@@ -26,7 +29,7 @@ func (p *partition) checkReport(inSyncCount int) {
 	phase, _ := p.copy.GetPhase()
 	summary := reportSummary{
 		state.Promised, state.HasCopy, p.copy.IsCurrent(), phase, inSyncCount, p.copy.CanConfirmExclusion(), p.store.IsSplitting(),
-		p.store.GetLeaseDelayMs(p.clock.elapsed) != 0, p.store.IsLeaseDelaySuspended(),
+		p.store.GetLeaseDelayMs(p.clock.elapsed) != 0, p.store.IsLeaseDelaySuspended(), p.awaitsHashComparison, p.getHashMismatchEpoch(),
 	}
 	if summary != p.reported {
 		p.reported = summary
@@ -133,7 +136,7 @@ func (p *partition) updateReport() {
 	r, state, log := &p.report, p.copy.GetState(), p.copy.Log()
 	r.Partition, r.InfoRevision, r.PromisedEpoch = uint64(p.id), p.info.GetRevision(), uint64(state.Promised)
 	r.HasCopy, r.IsCurrent, r.Records = state.HasCopy, p.copy.IsCurrent(), state.Records
-	r.HasHashMismatch = p.hasHashMismatch && p.comparedHashEpoch == state.Promised
+	r.HasHashMismatch, r.AwaitsHashComparison = p.hasHashMismatch && p.comparedHashEpoch == state.Promised, p.awaitsHashComparison
 	r.IsPartial, r.CopiedIndex, r.HashMatchedIndex = state.IsPartial, uint64(state.CopiedIndex), 0
 	if p.matchedHashAt.Epoch == state.Promised {
 		r.HashMatchedIndex = uint64(p.matchedHashAt.Index)

@@ -106,6 +106,7 @@ func (p *partition) replaceStore(store *kv.Store, file snapshotFile, resetLog fu
 	}
 	p.store.Close()
 	p.store, p.expectedHashIndex, p.hasHashMismatch, p.matchedHashAt = store, 0, false, replication.Position{}
+	p.awaitsHashComparison = false
 	p.setHistoryLimit()
 	p.setFiles(partitionFiles{snapshot: file, replayOffset: p.shard.log.End(), pinnedOffset: unpinned}, resetLog)
 }

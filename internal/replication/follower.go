@@ -57,6 +57,8 @@ type follower struct {
 	// needsMessage asks for an append even if there is no new entry.
 	needsMessage                      bool
 	sentCommitIndex, sentReleaseIndex ids.LogIndex
+	// hasStateHash is cleared to send it the owner's state hash as soon as it streams.
+	hasStateHash bool
 }
 
 func (c *Copy) setLearners(learners []uint32) {
@@ -121,7 +123,7 @@ func (c *Copy) sendEntries(f *follower) {
 		if f.sentIndex == f.matchIndex {
 			f.waitingSince = c.config.Peers.Now()
 		}
-		f.needsMessage = f.needsMessage || c.owner.hashIndex != 0
+		f.needsMessage = f.needsMessage || !f.hasStateHash && c.owner.hashIndex != 0
 		c.streamEntries(f)
 	}
 	if f.needsMessage {
@@ -173,9 +175,9 @@ func (c *Copy) sendAppend(f *follower, entries []byte) {
 	message := c.config.Peers.AddAppend(f.node, len(entries))
 	c.fillAppend(message, f.sentIndex, entries)
 	message.Epoch, message.CatchUpIndex = o.epoch.Number, uint64(f.catchUpIndex)
-	message.HashIndex, message.StateHash = uint64(o.hashIndex), 0
-	if o.hashIndex != 0 {
-		message.StateHash = o.stateHash
+	message.HashIndex, message.StateHash = 0, 0
+	if !f.hasStateHash && o.hashIndex != 0 {
+		message.HashIndex, message.StateHash, f.hasStateHash = uint64(o.hashIndex), o.stateHash, f.state == stateStreaming
 	}
 	message.Checksum = ComputeAppendChecksum(message)
 	f.needsMessage, f.sentCommitIndex, f.sentReleaseIndex = false, c.commitIndex, c.releaseIndex
@@ -184,7 +186,7 @@ func (c *Copy) sendAppend(f *follower, entries []byte) {
 // probe asks the follower whether its log matches at index.
 func (c *Copy) probe(f *follower, index ids.LogIndex) {
 	f.state, f.sentIndex, f.matchIndex = stateProbing, index, min(f.matchIndex, index)
-	f.needsMessage, f.waitingSince = true, c.config.Peers.Now()
+	f.needsMessage, f.hasStateHash, f.waitingSince = true, false, c.config.Peers.Now()
 }
 
 func (c *Copy) tickFollower(f *follower, now time.Duration) {

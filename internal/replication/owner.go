@@ -65,7 +65,7 @@ type owner struct {
 	// confirmedAt is the time at which confirmedRound last rose.
 	confirmedAt time.Duration
 
-	// hashIndex and stateHash go to the followers in the next Flush, if hashIndex is not 0.
+	// hashIndex and stateHash go to the followers without hasStateHash in the next Flush, if hashIndex is not 0.
 	hashIndex ids.LogIndex
 	stateHash uint64
 }
@@ -267,9 +267,17 @@ func (c *Copy) sendConfirmationRequests() {
 	}
 }
 
-// ShareStateHash makes a serving owner send the hash of its state at index to its followers.
-func (c *Copy) ShareStateHash(index ids.LogIndex, hash uint64) {
+// OfferStateHash gives the next Flush of a serving owner the hash of its state at index. It goes to each follower that
+// has had none since the epoch's start, its own restart, its last probe or RepeatStateHash.
+func (c *Copy) OfferStateHash(index ids.LogIndex, hash uint64) {
 	c.owner.hashIndex, c.owner.stateHash = index, hash
+}
+
+// RepeatStateHash makes a serving owner send the next offered hash to all followers.
+func (c *Copy) RepeatStateHash() {
+	for index := range c.owner.followers {
+		c.owner.followers[index].hasStateHash = false
+	}
 }
 
 // Tick repeats requests that have timed out.

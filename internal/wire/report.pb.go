@@ -662,6 +662,8 @@ type CopyReport struct {
 	IsSplitting bool `protobuf:"varint,23,opt,name=is_splitting,json=isSplitting,proto3" json:"is_splitting,omitempty"`
 	// records lets the controller adopt an activation that its map lacks.
 	Records *EpochRecords `protobuf:"bytes,24,opt,name=records,proto3" json:"records,omitempty"`
+	// awaits_hash_comparison is set from the node's start until the copy is compared with an owner, serves, or is replaced.
+	AwaitsHashComparison bool `protobuf:"varint,25,opt,name=awaits_hash_comparison,json=awaitsHashComparison,proto3" json:"awaits_hash_comparison,omitempty"`
 	// lease_delay_ms is the remaining lease delay of the copy, or 0.
 	LeaseDelayMs uint64 `protobuf:"varint,30,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
 	// is_lease_delay_suspended is set until the sessions from before an accepted loss have been revoked.
@@ -870,6 +872,13 @@ func (x *CopyReport) GetRecords() *EpochRecords {
 	return nil
 }
 
+func (x *CopyReport) GetAwaitsHashComparison() bool {
+	if x != nil {
+		return x.AwaitsHashComparison
+	}
+	return false
+}
+
 func (x *CopyReport) GetLeaseDelayMs() uint64 {
 	if x != nil {
 		return x.LeaseDelayMs
@@ -956,7 +965,7 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
-	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xc4\b\n" +
+	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xfa\b\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -988,7 +997,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\fcopied_index\x18\x15 \x01(\x04R\vcopiedIndex\x12,\n" +
 	"\x12hash_matched_index\x18\x16 \x01(\x04R\x10hashMatchedIndex\x12!\n" +
 	"\fis_splitting\x18\x17 \x01(\bR\visSplitting\x124\n" +
-	"\arecords\x18\x18 \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecords\x12$\n" +
+	"\arecords\x18\x18 \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecords\x124\n" +
+	"\x16awaits_hash_comparison\x18\x19 \x01(\bR\x14awaitsHashComparison\x12$\n" +
 	"\x0elease_delay_ms\x18\x1e \x01(\x04R\fleaseDelayMs\x127\n" +
 	"\x18is_lease_delay_suspended\x18! \x01(\bR\x15isLeaseDelaySuspended\x12\"\n" +
 	"\fmemory_bytes\x18\xb4\x01 \x01(\x04R\vmemoryBytes*\xbe\x01\n" +

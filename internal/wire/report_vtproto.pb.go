@@ -211,6 +211,7 @@ func (m *CopyReport) CloneVT() *CopyReport {
 	r.HashMatchedIndex = m.HashMatchedIndex
 	r.IsSplitting = m.IsSplitting
 	r.Records = m.Records.CloneVT()
+	r.AwaitsHashComparison = m.AwaitsHashComparison
 	r.LeaseDelayMs = m.LeaseDelayMs
 	r.IsLeaseDelaySuspended = m.IsLeaseDelaySuspended
 	r.MemoryBytes = m.MemoryBytes
@@ -591,6 +592,9 @@ func (this *CopyReport) EqualVT(that *CopyReport) bool {
 		return false
 	}
 	if !this.Records.EqualVT(that.Records) {
+		return false
+	}
+	if this.AwaitsHashComparison != that.AwaitsHashComparison {
 		return false
 	}
 	if this.LeaseDelayMs != that.LeaseDelayMs {
@@ -1199,6 +1203,18 @@ func (m *CopyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.AwaitsHashComparison {
+		i--
+		if m.AwaitsHashComparison {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Records != nil {
 		size, err := m.Records.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1697,6 +1713,9 @@ func (m *CopyReport) SizeVT() (n int) {
 	if m.Records != nil {
 		l = m.Records.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AwaitsHashComparison {
+		n += 3
 	}
 	if m.LeaseDelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseDelayMs))
@@ -3703,6 +3722,26 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsHashComparison", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsHashComparison = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDelayMs", wireType)
@@ -5778,6 +5817,26 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsHashComparison", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsHashComparison = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDelayMs", wireType)

@@ -69,6 +69,37 @@ func TestDivergedReplicaNeverBecomesTheOwner(t *testing.T) {
 	}
 }
 
+func TestPlannedHandoverWaitsForTheComparisonOfARestartedCopy(t *testing.T) {
+	for _, hasMismatch := range []bool{false, true} {
+		c := newSinglePartitionCluster(t, 3)
+		p, _, restarted, _ := c.getMembers()
+		restarted.copies[0].AwaitsHashComparison = true
+		c.run(2 * time.Second)
+		c.mustCall(newMove(p, restarted))
+		if c.run(5 * time.Second); p.GetLatestEpoch().Owner == restarted.id {
+			t.Fatalf("epoch {%v} has begun before the comparison of %s", p.GetLatestEpoch(), restarted.name)
+		}
+		restarted.copies[0].AwaitsHashComparison, restarted.copies[0].HasHashMismatch = false, hasMismatch
+		if c.run(2 * time.Second); (p.GetLatestEpoch().Owner == restarted.id) == hasMismatch {
+			t.Errorf("has_hash_mismatch %t: epoch {%v}, expected owner %s only after a match", hasMismatch, p.GetLatestEpoch(), restarted.name)
+		}
+	}
+}
+
+func TestFailoverPrefersACopyThatHasBeenComparedSinceItsRestart(t *testing.T) {
+	for restartedIndex := range 2 {
+		c := newSinglePartitionCluster(t, 3)
+		p, owner, first, second := c.getMembers()
+		replicas := []*modelNode{first, second}
+		replicas[restartedIndex].copies[0].AwaitsHashComparison = true
+		c.run(2 * time.Second)
+		owner.kill()
+		if c.waitUntilServed(time.Second); p.Info.Active.Owner != replicas[1-restartedIndex].id {
+			t.Errorf("active epoch {%v}, expected owner %s", p.Info.Active, replicas[1-restartedIndex].name)
+		}
+	}
+}
+
 func TestOutvotedOwnerIsNotSelectedAgain(t *testing.T) {
 	c := newSinglePartitionCluster(t, 3)
 	_, owner, first, second := c.getMembers()

@@ -120,7 +120,8 @@ func (r *reconciler) isRepair(p *state.Partition) bool {
 	return replaced != nil && !r.health.CanAcknowledge(r.GetNode(p.Info.Active.Owner), replaced)
 }
 
-// isPlanReady reports whether epoch can be activated at once, and leaves no fewer in-sync copies than there are.
+// isPlanReady reports whether epoch can be activated at once, leaves no fewer in-sync copies than there are,
+// and has an owner whose state has been compared since its restart.
 func (r *reconciler) isPlanReady(p *state.Partition, report *wire.CopyReport, epoch *wire.EpochInfo) bool {
 	isInSync := func(id uint32) bool { return r.health.IsInSync(p, report, r.GetNode(id)) }
 	requiredCount := health.QuorumSize
@@ -131,7 +132,7 @@ func (r *reconciler) isPlanReady(p *state.Partition, report *wire.CopyReport, ep
 		requiredCount = max(requiredCount, state.CountFunc(p.Info.Active.Members, isInSync))
 	}
 	return isInSync(epoch.Owner) && state.CountFunc(epoch.Members, isInSync) >= requiredCount &&
-		r.successors.canActivate(p, r.GetNode(epoch.Owner), epoch)
+		!r.health.FindCopy(r.GetNode(epoch.Owner), p).GetAwaitsHashComparison() && r.successors.canActivate(p, r.GetNode(epoch.Owner), epoch)
 }
 
 // noteAbort keeps the next round from repeating the plan of p.

@@ -93,7 +93,7 @@ func (s *SuccessorSelector) chooseOwner(p *state.Partition, draft *wire.EpochInf
 			state.CountIf(!report.GetHasCopy()), state.CountIf(s.mayServeDivergedCopy(p, n)),
 			state.CountIf(isBehind), state.CountIf(n == failed), state.CountIf(hasOlderEpoch), state.CountIf(s.health.GetReport(n).IsStopping),
 			state.CountIf(!report.GetIsCurrent()), state.CountIf(s.health.HasUndividedRecords(p, n)),
-			state.CountIf(s.isFull(n)),
+			state.CountIf(s.isFull(n)), state.CountIf(report.GetAwaitsHashComparison()),
 			state.CountIf(n.Info.Node != p.Info.Active.GetOwner()), state.CountIf(n.IsDraining),
 			state.CountFunc(draft.Members, func(id uint32) bool { return !s.health.CanAcknowledge(n, s.GetNode(id)) }), s.GetPlanning(n).OwnerCount,
 		}
