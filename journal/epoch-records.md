@@ -78,6 +78,21 @@ promise, and can form a quorum with the third member. Closing that needs a resta
 [exclusions](absent-member.md), and stop a partition at every reboot beside an absent node.
 [A later review](controller-faults.md) found two more ways to lose a witness: its removal, and the new disk of a former member.
 
+**Why no rule covers all of it.** Let B own an epoch with the replica C, while the third member A is absent and [excluded](absent-member.md). Compare two histories.
+
+1. B reboots, and the controller restarts. Nothing else has happened.
+2. A returns, and C is cut off. A and B seal the epoch, the partition moves to A, D and E, and writes are acknowledged there. Then B's disk and the controller's disks return to
+   their states of history 1. C reaches them again, and A, D and E do not.
+
+B, C and the controller have the same disks, and receive the same messages, in both. So they serve in both or in neither. If they serve, history 2 has two owners and loses writes.
+If they do not, every reboot beside an absent node stops a partition that has two intact copies. A marker tells a crash from an old disk, but no marker survives a reboot.
+The other witnesses are A, and nodes that none of the three has heard of, so asking them means waiting for absent nodes. We chose to serve.
+This is an argument. The search `LIMIT_CONTROLLER_AND_MEMBER_FORGET_TOGETHER` shows only that the present rules fail under both faults.
+
+It does not cover the two other triggers. A node that left under release 0.3.0 has no record, because that release wrote none, and no later code can create it.
+A former member with an *empty* disk could be stopped by giving each disk its own ID, [at the cost of the replacement of disks](bugs/emptied-former-member-joins-a-former-owner.md).
+That was not built, and would still leave its old image.
+
 ## Measurements
 
 The simulator's time until the next activation, with 0.5 ms messages and 1 ms disks, over 150 seeds. A handover and a move count from their Begin.

@@ -16,6 +16,26 @@ func newSinglePartitionCluster(t *testing.T, nodeCount int) *modelCluster {
 	return newCluster(t, clusterShape{nodeCount: nodeCount, rackCount: nodeCount, partitionCount: 1})
 }
 
+func TestRestartOfAllNodesKeepsEachOwner(t *testing.T) {
+	c := newCluster(t, clusterShape{nodeCount: 6, rackCount: 6, partitionCount: 30})
+	previousEpochs := map[*state.Partition]*wire.EpochInfo{}
+	for _, p := range c.leader.Partitions.List() {
+		previousEpochs[p] = p.Info.Active
+	}
+	for _, n := range c.nodes {
+		for _, loaded := range n.copies {
+			loaded.AwaitsHashComparison = true
+		}
+		n.restartAfterPowerLoss()
+	}
+	c.waitUntilServed(time.Second)
+	for p, previous := range previousEpochs {
+		if active := p.Info.Active; active.Number == previous.Number || active.Owner != previous.Owner {
+			t.Errorf("partition %d has epoch {%v}, expected a successor of {%v} with the same owner", p.Info.Partition, active, previous)
+		}
+	}
+}
+
 func TestKilledOwnerIsReplacedWithoutDelay(t *testing.T) {
 	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: 18})
 	c.nodes[0].kill()

@@ -75,6 +75,11 @@ func (s *SuccessorSelector) chooseOwner(p *state.Partition, draft *wire.EpochInf
 	if len(candidates) == 0 {
 		return nil
 	}
+	// If all candidates have restarted, the owner's restart says nothing against it, and keeping it keeps the owners balanced.
+	if active := p.Info.Active; active != nil && p.Info.Target == nil && !s.IsOwnerRegistered(active) &&
+		!slices.ContainsFunc(candidates, func(n *state.Node) bool { return !s.health.FindCopy(n, p).GetAwaitsHashComparison() }) {
+		failed = nil
+	}
 	// Ranks are compared lexicographically, and the lowest wins.
 	getRank := func(n *state.Node) []int {
 		report := s.health.FindCopy(n, p)
