@@ -60,8 +60,50 @@ a tie between candidates selects the first member, and the script had always cha
 | Report a mismatch beyond its epoch | No. That is how a [stale mismatch blamed the new owner](bugs/stale-mismatch-blames-the-new-owner.md). |
 | **Log the mismatch and its epoch in the copy's state** | Chosen. It costs one record for each change of the result. Both runs that had failed then passed twice, and `TestMismatchOutlastsARestart` fails without it. |
 
-Two gaps remain. A copy that has never been compared can become the owner, and serves until both replicas have outvoted it. And, by reasoning only: after such a rollback,
+Two gaps remained. A copy that has never been compared can become the owner, which [the next section](#a-copy-that-has-diverged-on-its-disk) narrows. And, by reasoning only: after such a rollback,
 a replica that promises a later epoch before its first report no longer reports the mismatch.
+
+## A copy that has diverged on its disk
+
+The records in memory have checksums and are scrubbed, so a silent divergence most likely shows at a restart, which loads the disk. The owner sent its hash every 5 s, whatever had happened.
+Until then the restarted copy was current and in sync, so it could become the owner, and could answer the reads of a hot partition as a replica.
+
+[The experiment](diverged-successor/experiment.patch) changes a value in a stopped node's log, with valid checksums, and restarts the node. It injects the next event 0.3 s after the node is ready,
+and then reads for 10 s. These are the wrong reads of about 2,000, in three alternating runs on a busy machine:
+
+| Next event | Before | After |
+|---|---|---|
+| `partition move` to that copy | 1,521, 1,590, 1,594, for 6 s | 0, 0, 0 |
+| The owner gets SIGTERM | 1,509, 2,064, 2,234, to the end | 0, 0, 0 |
+| The owner is killed | 0, 2,183, 2,260, to the end | 0, 0, 0 |
+| The copy is the owner's, and all three nodes restart together | 0, 0, 0 | 0, 0, 0 |
+| The same, but one replica stays down | 0, 0, 0 | 0, 1,991, 2,292, to the end |
+
+In the last two rows the result depends on which of the restarted copies becomes the owner. The last row is the case that remains.
+
+| Option | Verdict |
+|---|---|
+| Put the hash into every append | Not built. It adds about 14 bytes to each append of the main job, and only shortens the 5 s of a copy that diverges while it runs. |
+| Put hashes into the seal's replies | Not built. Members have applied different indexes, and a failover has only two copies, so a mismatch would not say which is wrong. |
+| A restarted owner serves only after a replica has matched | Not built. It closes the last row, but a correct owner then waits beside a wrong replica too. The runbook makes each copy the owner in order to compare them, so epochs would need an override. |
+| **Compare at the first contact, and treat a copy as unconfirmed until then** | Chosen. It adds nothing in a steady state. |
+
+Its parts, each with a test that fails without it:
+
+- The owner sends its hash with its first append to each follower's process, in each epoch and after each probe. The replica compares before it acknowledges, and reports a mismatch at once.
+  That alone should give the first three rows, since the controller already avoids a known mismatch. The parts were not measured separately.
+- A restarted copy answers no read as a replica until that comparison. Without this, a copy that missed the hash returned the wrong value.
+- It reports `awaits_hash_comparison`. A plan waits for it, and a failover prefers an otherwise equal copy. A failover does not wait, since the owner that could compare is gone.
+
+These rules only withhold service or choose among permitted owners, so the models are unchanged. They have no divergence.
+
+**A side effect.** With this change, one seed of `TestLeasesOfABusyClusterSurviveAShortPowerLoss` lost 2 leases. It was the only failure of 24 seeds, against none of 23 before.
+One node had become the owner of 7 of the 30 partitions, and was saturated at 70% load. After a restart of all nodes, each failover avoided the former owner, and chose greedily in the order
+of the reports. The new field shows that the other candidates have restarted too, so the former owner is now kept, and with it the balance.
+The table precedes that rule. One more run with it had the same first four rows, and 2,303 wrong reads in the last, where the owner is now always the changed copy.
+
+**What no comparison can close.** An owner answers from its own state, so a divergence between two comparisons is served. Preventing that takes a second copy's result for every read and write,
+which gives up read leases, and doubles the evaluation. And of two copies that differ, nothing tells which is right. Only stopping the partition avoids the wrong answers then.
 
 ## A vote from an earlier epoch
 

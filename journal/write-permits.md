@@ -103,6 +103,22 @@ So its writes apply at most once and have no order, and the probes that covered 
 A rolling upgrade of three controller members and three nodes ran under nine clients of that package: contended puts, deletes, locks with values, fenced transactions
 and bulk removals. None of 7,099 rounds failed. A raw caller with permits got 503 from old owners 264 times, and 200 otherwise.
 
+## A repeated conditional write
+
+A `POST` or gRPC write with `if_version` needs no permit, since it can neither apply twice nor overwrite a later write. But if a proxy repeats it and returns the second answer,
+the caller gets `CONDITION_FAILED` for a write that has applied.
+
+No answer of a node can be right for such a request. Two callers who both replace version 7 by the value `2` send the same bytes as one caller and a repeating proxy.
+The second request must succeed in one history, and fail in the other. So a node can only say "unknown" in both, or reject the first request too.
+
+| Option | Result |
+|---|---|
+| [Answer "unknown" if the key has the write's value](write-permits/equal-value-is-unknown.patch) | Built. It passes the known issue's test. But the false condition returns once another write precedes the repetition, and the loser of two increments of a counter no longer learns that it has lost. The patch has a failing test for each. |
+| Answer "unknown" for every false condition without a key | Not built. It is correct, and ends compare-and-swap for every caller that has no such proxy. |
+| Require a key or a permit, as for `PUT` and `DELETE` | Not built. It is correct, but rejects the conditional renewals of every gRPC program of 0.3.0, and stores an outcome for 11 minutes for each renewal. |
+
+HTTP forbids a proxy to repeat a `POST` on its own, and gRPC's own retries are marked and get "unknown". So the case needs a proxy that is configured to repeat, and its remedy is the key.
+
 ## Checks
 
 - `spec/permit.pml` has no violation in 30.7 million states, and each of its seven mutants has a counterexample.

@@ -38,10 +38,30 @@ Writes of 3 MiB, under up to a few thousand ignored signals a second. No run had
 | 1 | 15 | 245 | 0 |
 | 4 | 60 | 380 | 75 |
 
+## Several threads
+
+A child's SIGCHLD is sent to the whole process. The kernel wakes one thread, whose write returns early. If another thread takes the signal first, the woken one has no stop,
+and the supervisor never sees its write. The supervisor itself makes that likely: it reaps a child, which sends the signal, and then resumes a stopped thread, which looks for signals.
+
+[An attempt](../lock-containment/wait-for-shared-signals.patch) resumes no thread while a SIGCHLD is pending for its process, for up to 20 ms. Each Python thread starts a child and then
+writes 1 MiB to a slow pipe, 15 times. These are the short writes in three alternating runs:
+
+| Threads | Writes | Without the wait | With it |
+|---|---|---|---|
+| 4 | 60 | 3, 4, 2 | 0, 0, 1 |
+| 16 | 240 | 10, 6, 6 | 1, 1, 0 |
+
+That supports the cause, but is no fix. A running thread also looks for signals when it changes its mask, as around each `vfork`, and the supervisor cannot hold that one.
+The wait also costs its whole 20 ms whenever only the stopped thread can take the signal. It was not kept.
+
+The kernel discards an ignored signal only for an untraced thread, and `PTRACE_O_EXITKILL` needs a traced one. A tracer is sure to see a short write only if it stops the thread
+at the end of each call, and a seccomp filter that selects the writes cannot be removed, and needs `no_new_privs` or root. Neither was built.
+`--containment namespace` has no such signals.
+
 ## Still open
 
 - `EINTR`, other calls such as `writev`, and architectures other than amd64.
-- Several threads. We presume that the kernel wakes one thread and another takes the signal, so that the first has no stop.
+- Several threads, as above.
 
 ## Tests
 
