@@ -126,3 +126,24 @@ func TestDelayOfAnEarlierStallDoesNotDeferTheNextFailover(t *testing.T) {
 	h.SetRoute(1, 2, "b", "c", "a")
 	expectAtMost(t, "wait", h.measureWait(h.start(newGet("k"), 0)), minTimeout+20*roundTrip)
 }
+
+func TestEarlierPausesOfOwnersDoNotDelayALightClientsFailover(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	members := []string{"a", "b", "c"}
+	for epoch := uint64(2); epoch < 20; epoch++ {
+		paused := members[0]
+		members = append(members[1:], paused)
+		h.Silent[paused], h.Sent = true, nil
+		h.SetRoute(1, epoch, members...)
+		expectAtMost(t, fmt.Sprint("wait in epoch ", epoch), h.measureWait(h.start(newGet("k"), 0)), 7*time.Second)
+		h.Advance(time.Second)
+		h.Silent[paused] = false
+		for _, ping := range h.GetSent(api.Operation_OPERATION_PING) {
+			if ping.Address == paused {
+				h.Reply(ping, &api.Response{})
+			}
+		}
+		h.Advance(time.Minute)
+	}
+}

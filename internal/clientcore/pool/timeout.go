@@ -38,6 +38,12 @@ func (e *TimeoutEstimator) addSample(sentAt, now time.Duration) {
 	e.mean += difference / 8
 }
 
+// limitToPromptAnswer follows an answer within MinOverdueDelay, which shows that longer samples were outages.
+// A light client has too few other samples to offset them, so each outage would lengthen the detection of the next.
+func (e *TimeoutEstimator) limitToPromptAnswer() {
+	e.mean, e.deviation = min(e.mean, MinOverdueDelay), min(e.deviation, MinOverdueDelay)
+}
+
 func (p *Pool) addSample(peer *Peer, sentAt, now time.Duration) {
 	p.Latency.addSample(sentAt, now)
 	peer.Latency.addSample(sentAt, now)
@@ -47,6 +53,8 @@ func (p *Pool) addSample(peer *Peer, sentAt, now time.Duration) {
 func (p *Pool) RecordAnswer(peer *Peer, sentAt, now time.Duration) {
 	if now-sentAt < MinOverdueDelay {
 		peer.answeredInTimeAt = now
+		p.Latency.limitToPromptAnswer()
+		peer.Latency.limitToPromptAnswer()
 		p.addSample(peer, sentAt, now)
 	}
 }
