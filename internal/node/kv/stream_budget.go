@@ -14,6 +14,7 @@ const (
 )
 
 // streamBudget bounds the work of adding watches in each period, for the node and for each caller.
+// Most of that work is known only after the admission, so an excess counts toward the following periods.
 type streamBudget struct {
 	startedAt  time.Duration
 	nodeWork   int
@@ -30,9 +31,22 @@ func getCaller(callRef CallRef) CallRef {
 
 func (b *streamBudget) admit(callRef CallRef, now time.Duration) bool {
 	if b.callerWork == nil || now-b.startedAt >= streamBudgetPeriod {
-		*b = streamBudget{startedAt: now, callerWork: map[CallRef]int{}}
+		b.startPeriod(now)
 	}
 	return b.nodeWork < maxNodeWork && b.callerWork[getCaller(callRef)] < maxCallerWork
+}
+
+// startPeriod keeps the work that the elapsed periods do not cover.
+func (b *streamBudget) startPeriod(now time.Duration) {
+	periodCount := int64((now - b.startedAt) / streamBudgetPeriod)
+	getExcess := func(work, maxWork int) int { return int(max(int64(work)-periodCount*int64(maxWork), 0)) }
+	callerWork := map[CallRef]int{}
+	for caller, work := range b.callerWork {
+		if excess := getExcess(work, maxCallerWork); excess > 0 {
+			callerWork[caller] = excess
+		}
+	}
+	*b = streamBudget{startedAt: now, nodeWork: getExcess(b.nodeWork, maxNodeWork), callerWork: callerWork}
 }
 
 // charge follows a successful admit.
