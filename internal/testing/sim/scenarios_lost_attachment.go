@@ -148,7 +148,7 @@ func (l *lostAttachment) contend() {
 
 func (l *lostAttachment) requireOneHolder() {
 	l.require(l.regranted == 0 || l.regranted >= l.reliesUntil,
-		"two holders: the lost lease was granted again at %v, and its session is valid until %v", l.regranted, l.reliesUntil)
+		"two holders: token %d of the session is valid until %v, and its lost lease was granted again at %v", l.token, l.reliesUntil, l.regranted)
 }
 
 // The following methods make the partition on nodes unavailable, and return a function that makes it serve again.
