@@ -20,7 +20,7 @@ quarter of it for a tenant, it answers `OVERLOADED`.
 
 ## Test
 
-`TestSubscriptionsWithOldCursorsAreLimitedForEachCallerAndForTheNode`.
+`TestAdditionsWithOldCursorsAreLimitedForEachCallerAndForTheNode`, which then had another name.
 
 ## Cost
 
