@@ -110,6 +110,9 @@ func TestListsCountTheirRecords(t *testing.T) {
 }
 
 func TestConcurrentListsOfManyPartitionsSucceed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector, the earlier lists can take longer than the 5 s for which a list waits")
+	}
 	cluster := epochkvtest.StartWithOptions(t, epochkvtest.Options{PartitionCount: 512})
 	e := newEndpoint(t, cluster.GetHTTPAddress("n1"))
 	e.expect(200, "", "PUT", "/v1/kv/k/a", strings.Repeat("v", 100), "Epochkv-Unordered", "true")

@@ -24,6 +24,7 @@ func (s *simulation) runFaultUnderMainJob(loadShare float64, injectFault func())
 }
 
 func TestLeasesOfABusyClusterSurviveAShortPowerLoss(t *testing.T) {
+	skipOnFewCores(t)
 	const outage = 9 * time.Second
 	runWithTwoSeeds(t, func(s *simulation) {
 		_, lostCount := s.runFaultUnderMainJob(0.7, func() {
@@ -38,6 +39,7 @@ func TestLeasesOfABusyClusterSurviveAShortPowerLoss(t *testing.T) {
 }
 
 func TestNoCallOfABusyClusterFailsInFailoversDuringADrain(t *testing.T) {
+	skipOnFewCores(t)
 	issue := xfail.MarkIntermittent(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		failedCount, lostCount := s.runFaultUnderMainJob(0.9, func() {
@@ -55,6 +57,7 @@ func TestNoCallOfABusyClusterFailsInFailoversDuringADrain(t *testing.T) {
 }
 
 func TestNoCallOfABusyClusterFailsInARepair(t *testing.T) {
+	skipOnFewCores(t)
 	issue := xfail.MarkIntermittent(t)
 	t.Parallel()
 	runSeeds(t, Scenario{run: func(s *simulation) {
@@ -82,6 +85,7 @@ func TestShortLackOfCPUTimeFailsNoCall(t *testing.T) {
 
 // The nodes are near their limits of CPU time and packets, as in journal/full-size.md. None of them has a fault.
 func TestBusyFullSizeClusterRecoversFromAClientOutage(t *testing.T) {
+	skipOnFewCores(t)
 	const nodeCount, speed, packetsPerSecond, callsPerSecond = 48, 0.25, 250, 1700
 	issue := xfail.MarkIntermittent(t)
 	t.Parallel()

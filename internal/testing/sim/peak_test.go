@@ -46,6 +46,7 @@ func getPeakOptions() peakOptions {
 
 // runPeakScenario logs a result line for each seed, and passes the violations of the scenario's limits to report.
 func runPeakScenario(t *testing.T, scenario peakScenario, report func(format string, arguments ...any)) {
+	skipOnFewCores(t)
 	t.Parallel()
 	seed := *firstSeed
 	runSeeds(t, Scenario{run: func(s *simulation) {
@@ -99,6 +100,7 @@ func TestPeakFleetUDPBlock(t *testing.T) {
 }
 
 func TestPeakFleetColdStart(t *testing.T) {
+	skipOnFewCores(t)
 	runPeakScenario(t, fleetColdStart, xfail.MarkIntermittent(t).Errorf)
 }
 

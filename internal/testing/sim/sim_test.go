@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"testing"
 )
@@ -24,6 +25,14 @@ var (
 
 // maxFailureCount ends a scenario's runs early, since one bug can fail most seeds.
 const maxFailureCount = 20
+
+// skipOnFewCores keeps the package within go test's default timeout. It must precede an xfail mark.
+func skipOnFewCores(t *testing.T) {
+	const minCoreCount = 4
+	if coreCount := runtime.GOMAXPROCS(0); coreCount < minCoreCount && *seedCount == 0 {
+		t.Skipf("GOMAXPROCS is %d: a simulation of a busy cluster needs %d, or -seeds", coreCount, minCoreCount)
+	}
+}
 
 func runSeeds(t *testing.T, scenario Scenario, count uint64) Counters {
 	var trace io.Writer
