@@ -137,3 +137,8 @@ The brief's load, 520,000 ops/s from 40,000 workers, had reads of 20 / 137 ms be
 - **"Twelve nodes at a quarter of the load show the packet limit."** They do only with the full number of schedulers, and they rarely include a very slow machine.
 - **"Failovers should spread evenly."** Machines that are alike on paper differed by a factor of two for minutes.
 - **"The generators' set-up scales."** It lets 128 workers connect at a time, and had not finished after 45 s. All full-size runs therefore start cold.
+
+## The question for release 0.4.0
+
+Does the release keep every lease at full size through every fault, the owner's pause, the split, the rack's loss and the read flood included, with checked histories? And what are its latencies in three runs of 60 s?
+The generators get more room this time: 120 machines with 4 cores.
