@@ -3,6 +3,7 @@ package formatcompat
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"path/filepath"
@@ -16,7 +17,9 @@ import (
 	"github.com/epochkv/epochkv/internal/controller"
 	"github.com/epochkv/epochkv/internal/daemon"
 	"github.com/epochkv/epochkv/internal/harness/localcluster"
+	"github.com/epochkv/epochkv/internal/host/reactor"
 	"github.com/epochkv/epochkv/internal/node"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 const (
@@ -44,6 +47,11 @@ type cluster struct {
 	logger *slog.Logger
 	// disks, if not nil, is the crash point of all processes.
 	disks *crashPoint
+	// memberSecurity and adminTLS are nil unless enableTLSAndZones was called.
+	memberSecurity *reactor.Security
+	adminTLS       *tls.Config
+	hasZones       bool
+	minLogBytes    int64
 	// stops ends each started process.
 	stops  []func()
 	admin  *admin.Client
@@ -52,7 +60,7 @@ type cluster struct {
 
 func newCluster(t *testing.T, directory string) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	c := &cluster{t: t, ctx: ctx, directory: directory}
+	c := &cluster{t: t, ctx: ctx, directory: directory, minLogBytes: 256 << 10}
 	c.logger = slog.New(slog.NewTextHandler(&c.log, nil))
 	t.Cleanup(func() {
 		cancel()
@@ -68,7 +76,10 @@ func (c *cluster) startProcess(name string) (address string, err error) {
 	settings := daemon.Settings{
 		AllowsVolatileStorage: true,
 		Name:                  name, DataDirectory: filepath.Join(c.directory, name), MarkerDirectory: c.t.TempDir(),
-		ListenAddress: "127.0.0.1:0", Logger: c.logger,
+		ListenAddress: "127.0.0.1:0", Logger: c.logger, Security: c.memberSecurity,
+	}
+	if c.hasZones {
+		settings.Zone = getZone(name)
 	}
 	if c.disks != nil {
 		settings.WrapFS = c.disks.wrapFS
@@ -79,7 +90,7 @@ func (c *cluster) startProcess(name string) (address string, err error) {
 	} else {
 		process, err = daemon.StartNode(daemon.NodeSettings{
 			Settings: settings, Rack: name, Machine: name, Controllers: []string{controllerAddress},
-			Tuning: node.Tuning{SegmentBytes: 64 << 10, MinLogBytes: 256 << 10},
+			Tuning: node.Tuning{SegmentBytes: 64 << 10, MinLogBytes: c.minLogBytes},
 		})
 	}
 	if err != nil {
@@ -112,26 +123,37 @@ func (c *cluster) startController(settings daemon.Settings) (*daemon.Daemon, err
 // start returns once the cluster is healthy.
 func (c *cluster) start(isNew bool) {
 	c.t.Helper()
-	_, err := c.startProcess(controllerName)
-	check(c.t, err)
-	c.admin = admin.New(admin.Config{Controllers: []string{controllerAddress}})
+	c.startControllerAlone()
 	if isNew {
 		_, err := c.admin.Bootstrap(c.ctx, admin.Genesis{PartitionCount: 2, NodeCount: 3}, admin.Wait{})
 		check(c.t, err)
 	}
-	var endpoints []string
+	c.connectWhenHealthy(c.startNodes())
+}
+
+func (c *cluster) startControllerAlone() {
+	_, err := c.startProcess(controllerName)
+	check(c.t, err)
+	c.admin = admin.New(admin.Config{Controllers: []string{controllerAddress}, TLS: c.adminTLS})
+}
+
+func (c *cluster) startNodes() (endpoints []string) {
 	for _, name := range listNodeNames() {
 		address, err := c.startProcess(name)
 		check(c.t, err)
 		endpoints = append(endpoints, address)
 	}
+	return endpoints
+}
+
+func (c *cluster) connectWhenHealthy(endpoints []string) {
 	check(c.t, localcluster.WaitUntilHealthy(c.ctx, c.admin, len(endpoints)))
 	c.connect(endpoints)
 }
 
 func (c *cluster) connect(endpoints []string) {
 	var err error
-	c.client, err = client.New(client.Config{Endpoints: endpoints})
+	c.client, err = client.New(client.Config{Endpoints: endpoints, TLS: c.adminTLS})
 	check(c.t, err)
 	c.t.Cleanup(func() { c.client.Close() })
 }
@@ -148,6 +170,23 @@ func (c *cluster) execute(operation client.Operation) client.Result {
 	result, err := c.client.Execute(c.ctx, operation)
 	check(c.t, err)
 	return result
+}
+
+func (c *cluster) waitUntil(isDone func() bool) {
+	c.t.Helper()
+	for !isDone() {
+		check(c.t, c.ctx.Err())
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func (c *cluster) waitForStatus(isExpected func(*wire.ClusterStatus) bool) {
+	c.t.Helper()
+	c.waitUntil(func() bool {
+		status, err := c.admin.GetStatus(c.ctx)
+		check(c.t, err)
+		return isExpected(status)
+	})
 }
 
 func listRecords(t *testing.T, store *client.Client) []client.Record {

@@ -98,17 +98,6 @@ func TestMigrationSurvivesACrashAtEachWrite(t *testing.T) {
 	}
 }
 
-func (c *cluster) waitForStatus(isExpected func(*wire.ClusterStatus) bool) {
-	c.t.Helper()
-	for {
-		reply, err := c.admin.Call(c.ctx, &wire.AdminRequest{GetStatus: &wire.GetStatusRequest{}})
-		if check(c.t, err); isExpected(reply.Status) {
-			return
-		}
-		time.Sleep(20 * time.Millisecond)
-	}
-}
-
 func TestMigrationWaitsUntilAnAbsentNodeIsDeclaredLost(t *testing.T) {
 	directory, expected := extractFixture(t, "format-2")
 	c := newCluster(t, directory)

@@ -2,26 +2,29 @@ package formatcompat
 
 import (
 	"archive/zip"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/backup"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
-var rewrittenName = flag.String("rewrite", "", "write testdata/`NAME`.zip with the current code; a released fixture must never change")
+var rewrittenName = flag.String("rewrite", "", "write testdata/`NAME`.zip and NAME-loss.zip with the current code; a released fixture must never change")
 
 // A fixture is a zip archive of a cluster's data directories, and of these files.
 const (
 	backupFile  = "backup"
 	recordsFile = "records.json"
+	// stateFile holds a version4State.
+	stateFile = "state.json"
 )
 
 // listGenerations names the two sets of keys in a fixture: one is in the snapshots, and one only in the logs.
@@ -47,6 +50,7 @@ func (c *cluster) writeGeneration(generation string) {
 	c.execute(client.OpRenew(lockKey, lease.Token, nil))
 	c.enqueueWaiter(lockKey)
 	c.writeVersion2Forms(generation)
+	c.writeVersion4Forms(generation)
 }
 
 func (c *cluster) enqueueWaiter(lockKey string) {
@@ -56,9 +60,10 @@ func (c *cluster) enqueueWaiter(lockKey string) {
 	check(c.t, err)
 }
 
-func (c *cluster) raiseVersion(partition, version uint64) {
+func (c *cluster) raiseVersion(partition, version uint64, leaseDelay time.Duration) {
 	_, err := c.client.Do(c.ctx, &api.Request{
-		Operation: api.Operation_OPERATION_RAISE_VERSION, Partition: partition, AfterVersion: version, LeaseDelayMs: new(uint64),
+		Operation: api.Operation_OPERATION_RAISE_VERSION, Partition: partition, AfterVersion: version,
+		LeaseDelayMs: new(uint64(leaseDelay.Milliseconds())),
 	})
 	check(c.t, err)
 }
@@ -68,31 +73,49 @@ func TestRewriteFixture(t *testing.T) {
 		t.Skip("-rewrite is not set")
 	}
 	c := newCluster(t, t.TempDir())
+	c.enableTLSAndZones()
 	c.start(true)
-	c.raiseVersion(2, 1<<40)
+	c.addAndRemoveNode()
+	c.raiseVersion(2, 1<<40, 0)
+	c.createNamespaces()
 	c.writeGeneration("snapshot")
-	for index := range 100 { // Each write takes a sector of the log, so these push the first keys out of it.
-		c.execute(client.OpPut(fmt.Sprint("filler/", index%4), nil))
-	}
 	_, err := c.admin.SplitPartition(c.ctx, 2, admin.Wait{})
 	check(t, err)
+	c.raiseVersion(delayedPartition, 1<<41, api.MaxTTL)
+	c.stopAfterSnapshots("filler/")
+	c.start(false)
+	c.shortenLeaseDelay(0)
+	c.writeGeneration("log")
+	c.raiseVersion(delayedPartition, ids.MinVersionFloor, api.MaxTTL)
+	c.shortenLeaseDelay(storedLeaseDelay)
+
+	check(t, os.WriteFile(filepath.Join(c.directory, stateFile), encodeJSON(t, c.readVersion4State()), 0o600))
+	c.saveFixture(*rewrittenName)
+}
+
+// stopAfterSnapshots writes keys under prefix until the earlier writes have left the logs. The next start saves no snapshot.
+func (c *cluster) stopAfterSnapshots(prefix string) {
+	for index := range 200 { // Each write takes a sector of the log.
+		c.execute(client.OpPut(fmt.Sprint(prefix, index%4), nil))
+	}
 	for _, name := range append(listNodeNames(), controllerName) {
-		for len(listFiles(t, filepath.Join(c.directory, name), snapshotPattern)) == 0 {
-			c.execute(client.OpPut("filler/0", nil))
+		for len(listFiles(c.t, filepath.Join(c.directory, name), snapshotPattern)) == 0 {
+			c.execute(client.OpPut(prefix+"0", nil))
 		}
 	}
-	c.raiseVersion(3, 1<<20)
-	c.writeGeneration("log")
+	c.stop()
+	c.minLogBytes = 16 << 20
+}
 
-	records, err := json.Marshal(listRecords(t, c.client))
-	check(t, err)
-	check(t, os.WriteFile(filepath.Join(c.directory, recordsFile), records, 0o600))
-	_, err = backup.Create(c.ctx, c.client, filepath.Join(c.directory, backupFile))
-	check(t, err)
+// saveFixture stops the cluster, and archives it with its records and a backup.
+func (c *cluster) saveFixture(name string) {
+	check(c.t, os.WriteFile(filepath.Join(c.directory, recordsFile), encodeJSON(c.t, listRecords(c.t, c.client)), 0o600))
+	_, err := backup.Create(c.ctx, c.client, filepath.Join(c.directory, backupFile))
+	check(c.t, err)
 	c.stop()
 
-	file, err := os.Create(filepath.Join("testdata", *rewrittenName+".zip"))
-	check(t, err)
+	file, err := os.Create(filepath.Join("testdata", name+".zip"))
+	check(c.t, err)
 	archive := zip.NewWriter(file)
-	check(t, errors.Join(archive.AddFS(os.DirFS(c.directory)), archive.Close(), file.Close()))
+	check(c.t, errors.Join(archive.AddFS(os.DirFS(c.directory)), archive.Close(), file.Close()))
 }

@@ -23,7 +23,9 @@ const (
 	logPattern      = "wal-*"
 )
 
-func listFixtures() []string { return []string{version1Fixture, "format-2", "format-3"} }
+func listFixtures() []string {
+	return []string{version1Fixture, "format-2", "format-3", version4Fixture}
+}
 
 // extractFixture returns a copy of the fixture's directory, and the records that its cluster held.
 func extractFixture(t *testing.T, name string) (directory string, records []client.Record) {
@@ -33,22 +35,38 @@ func extractFixture(t *testing.T, name string) (directory string, records []clie
 	defer archive.Close()
 	directory = t.TempDir()
 	check(t, os.CopyFS(directory, archive))
-	content, err := os.ReadFile(filepath.Join(directory, recordsFile))
-	check(t, err)
-	check(t, json.Unmarshal(content, &records))
+	readJSON(t, filepath.Join(directory, recordsFile), &records)
 	return directory, records
+}
+
+func readJSON(t *testing.T, path string, destination any) {
+	content, err := os.ReadFile(path)
+	check(t, err)
+	check(t, json.Unmarshal(content, destination))
+}
+
+func encodeJSON(t *testing.T, value any) []byte {
+	content, err := json.Marshal(value)
+	check(t, err)
+	return content
 }
 
 func TestStoredClustersOpenWhole(t *testing.T) {
 	for _, name := range listFixtures() {
 		directory, expected := extractFixture(t, name)
 		c := newCluster(t, directory)
+		if name == version4Fixture {
+			c.enableTLSAndZones()
+		}
 		c.start(false)
 		if records := listRecords(t, c.client); !reflect.DeepEqual(records, expected) {
 			t.Errorf("%s: records %v, expected %v", name, records, expected)
 		}
 		if name != version1Fixture {
 			c.checkVersion2Forms()
+		}
+		if name == version4Fixture {
+			c.checkVersion4Forms()
 		}
 		for _, generation := range listGenerations() {
 			stored := c.execute(client.OpGet(generation + "/idempotent"))
@@ -78,6 +96,10 @@ func TestStoredBackupsRestoreWhole(t *testing.T) {
 		check(t, file.Restore(t.Context(), store, ids.GetVersionFloor(file.StartedAt)))
 		if name != version1Fixture {
 			checkFences(t, store)
+		}
+		if name == version4Fixture {
+			expected = getRestoredRecords(expected)
+			checkRestoredNamespace(t, store, directory)
 		}
 		records := listRecords(t, store)
 		for index := range min(len(records), len(expected)) {
