@@ -114,22 +114,45 @@ A model that wrote neither change read the authors' lists of changed tests. It c
 | Test | Change | Outcome |
 |---|---|---|
 | `TestOverloadByRenewalsLosesNoLease` | The longest renewal may take half of the TTL, not 2 s | Weaker in that figure, which came from the deleted rule that failed a waiting renewal early. The check that no lease expires is unchanged, and runs twice as long. Its author has since added a limit of 5.1 s during the overload: a third of the calls can end only when the next one replaces them. |
-| `TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner` | Its window is left over from an overload that has ended | Weaker, and open: with a lasting window of 4 and 15 of 16 partitions stalled, its author saw a wait of 3.9 s for a limit of 3 s. Its author has since made an overloaded node redirect such requests at once, and added that case with a lasting window of 4, for the same limit. |
+| `TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner` | Its window is left over from an overload that has ended | Weaker at first: with a lasting window of 4 and 15 of 16 partitions stalled, its author saw a wait of 3.9 s for a limit of 3 s. An overloaded node now redirects such requests at once. A later check accepted that: the case has the same limit, and `TestOverloadedNodeHoldsNoReadForAPartitionWithoutAQuorum` shows that the real node does what the mock does. |
 | Tests of pauses, shedding, connection priority, and datagram sessions within a connection | Deleted with those mechanisms | Right, as far as the lists show: each behavior that remains has a named successor. |
-| `TestQueuedDatagramRequestsAreBoundedAcrossTimeouts` | Deleted | Open: the dispatcher is said to bound queued datagrams, but no test measures their memory while a node stalls. |
+| `TestQueuedDatagramRequestsAreBoundedAcrossTimeouts` | Deleted | `TestStalledServerRejectsRequestsInPacketsBeyondTheBoundOfItsQueue` has since replaced it, and fails without the queue's bound. That bound is 32 MiB for each class and event loop, and no longer two packets of a session. |
 
-## Changes that await a check
+## The last changes before 0.4.0
 
-No model other than its author has compared these with their earlier forms.
+A model that wrote none of them compared each changed test with its form at `5e3b1cbf`. It ran earlier forms only where the table has a measurement.
 
-| Area | Change |
-|---|---|
-| Floods | `TestFloodDoesNotCostAnotherTenantItsLeases` no longer runs under the race detector, and is unchanged otherwise. There it failed, or had not ended after 35 s, in all 20 runs outside the full suite, also on `5e3b1cbf`: the other tenant lost a lease of 4 s, or the flood did not reach the identity's limit. Whether a server that is ten times slower should keep that lease is open. |
-| Marks | The short `cpu-starvation` and `read-flood` were unmarked, failed at a load average of 130 to 150, and are marked again. |
-| Scheduler | `TestOverloadByRenewalsLosesNoLease` has a limit of 5.1 s, not the original 2 s. `TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner` has a lasting window only with prompt redirects. |
-| Slow nodes | The model's case "first of equals to overload" is gone, and its overloaded zone has no sustained delay, which is weaker. |
-| Joins and keys | `TestBlockedClientDialsOneNodeAtATime` is deleted. Two tests of blocked UDP count joins. The tests of forged keys and heartbeats are rewritten, and that of an authority's removal has a new timing. |
-| Threads | The two tests of the run queue's order, the test of a pair of loops, and the starvation test are replaced. |
-| Gateway and backups | The shedder's tests are deleted, and the ranges of `shedding_test.go` are wider. `TestGRPCBuffersAreCountedAndAborted` opens all streams first. A reactor test replaces `TestRelayedRequestBeyondTheMainWindowNeedsNoBulkLink`. Three backup tests have new set-ups. Two tests of stored outcomes pass because thresholds moved. |
-| Python | The tests of gRPC's mechanisms are deleted, and others use a native proxy. Only equal TTLs share renewal times, the bound on attempts past isolated endpoints is gone, and several timeouts are longer. |
-| Others | The conformance case `lost-reply` is stricter. The audit waits 22 s for an exit, not 18. `TestNodeKeepsFilesThatItHasNotCreated` waits for a background removal. |
+| Test | Change | Outcome |
+|---|---|---|
+| `TestFloodDoesNotCostAnotherTenantItsLeases` | Skipped with `-short`, and so under the race detector | Accepted: the ordinary run has it unchanged. Under the race detector it had failed in all 20 runs, also on `5e3b1cbf`. Nodes that slow are [a known issue](../docs/known-issues.md#renewals-do-not-always-come-first-in-an-overload). |
+| Short `cpu-starvation` and `read-flood` | Marked again, after failures at a load average of 130 to 150 | Weaker, and valid only with that known issue, which names both |
+| `TestOverloadByRenewalsLosesNoLease` | A limit of 5.1 s instead of 2 s | Accepted. The owner can serve two thirds of the renewals, so the others can end within 2 s only by failing. |
+| Model's case "first of equals to overload" | Deleted | A change of design: such a node now hands over a share. But nothing checked that it is not treated as slow, or emptied, in the earlier 60 s. `TestFirstOfEqualNodesToOverloadIsNotSlow` does. |
+| Model's overloaded zone | No sustained delay | Weaker. `TestBadLinksOfAnOverloadedZoneCauseNoFurtherHandover` has the earlier input, and requires the same owners as without bad links. |
+| `TestBlockedClientDialsOneNodeAtATime` | Deleted | Right: it bounded concurrent handshakes. A blocked client now makes at most one, which `TestBlockedPacketsMoveToTCPAndBack` requires. |
+| Two tests of blocked UDP | They count joins | Stricter: handshakes and joins have separate exact counts. The test on real processes requires a join instead of a resumption. |
+| Forged keys; removal of an authority | Rewritten; times follow the product's delays | Stricter: 24 cases instead of 2, and no mark |
+| `TestServerWithTLSDiscardsAForgedHeartbeat` | It counts discarded packets | It has more forgeries, but no longer checked what the process receives. Restored. |
+| Order of the run queue; pooled loops | Replaced | As strict: exclusion and order keep their checks, and the pool has more loops |
+| Starvation of a class of connections | Stages and tenants | As strict: the limit of 20 turns is the earlier one |
+| The shedder's tests | Deleted, with wider ranges for the pause in `TestLateCallsCarryThePushback` | As strict together with `TestPauseGrowsWithTheOverloadOnlyOnProbation` and `TestFloodMakesOnlyItsOwnStageAndTenantLate`, which have a simulated clock |
+| `TestGRPCBuffersAreCountedAndAborted` | It opens all streams first | As strict: the bytes and the expected end of the connection are the same |
+| `TestRelayedRequestBeyondTheMainWindowNeedsNoBulkLink` | A reactor test replaces it | Right: the fix is below the node's mock, and the size is the same |
+| Backups and their snapshots | New set-ups, on a node instead of a store | As strict, or stricter: they read all pages. The bound follows the disk quota, where the snapshots now are. |
+| `TestDeletesWithIdempotencyKeysMakeRoomBeyondTheExemptBytes` | Unmarked, because a threshold moved | Accepted: results still fill their budget, and no longer displace deletes. Beyond 600,000 deletes there is [a documented limit](outcome-budget.md#what-remains). |
+| Retry of a large transaction | Unmarked, because a threshold moved | Weaker: it was no longer above the limit. `TestRetryOfALargeTransactionIsUnknownOnlyAboveTheNodeLimit` has both sides, and requires that nothing applies twice. |
+| Python: `test_renewal_waits_for_pushback` | Deleted | **It hid a regression.** A renewal that was told to wait 500 ms was repeated after 55 ms. Java did the same. Both are fixed, and the conformance case `overload` checks it. |
+| Python: attempts past isolated endpoints | The bound was removed | **It hid a regression.** With `endpoints_only`, a call tries all 8, and takes 20.5 s if they hold it; a lease of 12 s then ends. Restored as an expected failure. |
+| Python: shared renewal times | Only for equal TTLs, and 4 times instead of 2 | Accepted: they formed batches, which no longer exist |
+| Python: back-off of a watch | A pause of 0.3 s within 16 attempts instead of 6 | Slightly weaker, and accepted: it came after 9, and the budget of all retries is stricter |
+| Python: position of a waiter on a slow node | Deleted | Accepted: the position no longer depends on a node, and its successor checks it after lost responses |
+| Python: other tests of gRPC's mechanisms, permits and forks | Deleted, or on a native proxy | As strict, or stricter. The longer timeouts are those of calls that must fail, or keep their ratio to the delay. |
+| Conformance case `lost-reply` | Two more defects | Stricter |
+| Audit | It waits 22 s for an exit instead of 18 | Right: a node may take 19 s, and the wait checks no promise |
+| `TestNodeKeepsFilesThatItHasNotCreated` | It waits for a background removal | Stricter: the kept files are checked after that removal |
+| `TestSessionThatSurvivesAnAcceptedLossIsNeverRenewed` | `TestLeaseDelayOfAnAcceptedLossWaitsForItsStart` replaces it | It had lost the checks that a plain lease and a new session can be renewed after the lease delay. Restored. |
+| Three tests of an accepted loss on real processes | They follow `session revoke-all` | As strict, or stricter: each still requires that the session ends before its lease has another holder |
+| Tests of the command line; Python's ports | A checked set-up, a changed signature, a narrower range | As strict |
+| `TestConcurrentListsOfManyPartitionsSucceed` | Skipped with `-short` | Accepted: the ordinary run has it unchanged. Its concurrency is no longer under the race detector. |
+| Simulations of a busy cluster | Skipped below 4 cores, unless `-seeds` is set | Accepted: CI runs them unchanged. On two cores, `go test ./...` now checks less. |
+| `TestAdditionsWithOldCursorsAreLimitedForEachCallerAndForTheNode` | This check's own fix overwrote its file | A mistake, which the list of changed files showed two minutes later. Restored unchanged. |

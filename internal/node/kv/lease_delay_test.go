@@ -93,6 +93,7 @@ func TestLeaseDelayOfAnAcceptedLossWaitsForItsStart(t *testing.T) {
 	newOpening := func() *api.Request {
 		return &api.Request{Operation: opAcquire, Key: []byte("host"), TtlMs: 3_600_000, IsSession: true, IdempotencyKey: []byte("once")}
 	}
+	leaseToken := owner.call(&api.Request{Operation: opAcquire, Key: []byte("lease"), TtlMs: 3_600_000}, statusOK).Token
 	session := owner.call(newOpening(), statusOK)
 	token, versionBeforeLoss := session.Token, session.CommitVersion
 	store := copyStore(t, owner.store, 0, allHashes, false)
@@ -118,4 +119,7 @@ func TestLeaseDelayOfAnAcceptedLossWaitsForItsStart(t *testing.T) {
 	owner.call(&api.Request{Operation: opAcquire, Key: []byte("job")}, statusOK)
 	owner.call(&api.Request{Operation: opRenew, Key: []byte("host"), Token: token}, statusLeaseLost)
 	owner.call(newOpening(), statusLeaseLost)
+	owner.call(&api.Request{Operation: opRenew, Key: []byte("lease"), Token: leaseToken}, statusOK)
+	token = owner.call(&api.Request{Operation: opAcquire, Key: []byte("next host"), IsSession: true}, statusOK).Token
+	owner.call(&api.Request{Operation: opRenew, Key: []byte("next host"), Token: token}, statusOK)
 }
