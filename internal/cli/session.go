@@ -122,10 +122,12 @@ func (g *globals) revokeAllSessions(command *cobra.Command, controller *admin.Cl
 	if err := cmp.Or(err, listErr); err != nil {
 		return 0, err
 	}
-	config.Endpoints = nil
-	for _, node := range nodes {
-		if !node.IsRemoved {
-			config.Endpoints = append(config.Endpoints, node.Address)
+	if !config.SingleConnection {
+		config.Endpoints = nil
+		for _, node := range nodes {
+			if !node.IsRemoved {
+				config.Endpoints = append(config.Endpoints, node.Address)
+			}
 		}
 	}
 	store, err := client.New(config)

@@ -92,6 +92,8 @@ func TestCommandsWorkThroughOneTunnel(t *testing.T) {
 	}
 	expectInTunnel("c1", "status")
 	expectInTunnel("n3", "node", "list")
+	s.run(0, "", "session", "open", "revoked-host", "--holder", "h", "--ttl", "1h")
+	expectInTunnel("revoked-host", "session", "revoke-all")
 	s.run(0, "", "top")
 	s.run(0, "", "partition", "split", decodeOutput[partitionOutput](s, "partition", "locate", "a").Partition)
 
