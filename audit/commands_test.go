@@ -56,9 +56,10 @@ func TestMisconfiguredNodeHasItsExitStatus(t *testing.T) {
 	c.requireExitStatus(t, 2, getArguments("--tls-dir", t.TempDir())...)
 	c.requireExitStatus(t, 6, getArguments("--id=n5")...)
 	// A sole address may be an outdated name, which a restart can repair.
+	// At its registered address, the node could first get a hint from its own cluster's leader, and rejoin that cluster.
 	first, second := other.controllers[0].Address, other.controllers[1].Address
 	for controllers, status := range map[string]int{first: 1, first + "," + second: 6} {
-		output := c.requireExitStatus(t, status, "node", "--id=n4", "--listen", c.nodes["n4"].Address,
+		output := c.requireExitStatus(t, status, "node", "--id=n4", "--listen=127.0.0.1:0",
 			"--data-dir", c.nodes["n4"].DataDirectory, "--controllers", controllers)
 		if expected := "the data directory belongs to cluster"; !strings.Contains(output, expected) {
 			t.Errorf("--controllers %s: output %q, expected %q", controllers, output, expected)
