@@ -77,6 +77,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Letting the kernel end the descendants of `lock`'s command](lock-containment.md)
 - [Write permits](write-permits.md)
 - [An independent record of delayed and repeated writes, and ordered commands](write-order-audit.md)
+- [What became of the wrong answers of 0.3.0](wrong-answers-audit.md)
 
 ## Storage, backup and upgrades
 

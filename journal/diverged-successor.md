@@ -80,6 +80,7 @@ and then reads for 10 s. These are the wrong reads of about 2,000, in three alte
 | The same, but one replica stays down | 0, 0, 0 | 0, 1,991, 2,292, to the end |
 
 In the last two rows the result depends on which of the restarted copies becomes the owner. The last row is the case that remains.
+The client was reconnecting in those rows, so their zeros do not exclude a few wrong answers before the vote. A drain of the owner among four nodes, run only afterwards, kept that owner three times, with no wrong read.
 
 | Option | Verdict |
 |---|---|
