@@ -47,5 +47,18 @@ func (c *testCluster) expectLeaseDelay(description string) {
 		output, _ := runCommand(c.t, "", "status", c.getEndpointsFlag())
 		return strings.Contains(output, description)
 	})
-	expectFailure(c.t, 1, "lease delay", "", "lease", "acquire", leaseKey, "--holder=a", "--timeout=1s", c.getEndpointsFlag())
+	c.expectDelayedAcquisition(leaseKey, "lease delay")
+}
+
+// expectDelayedAcquisition requires that the lease delay rejects an acquisition of key with expectedText. It repeats one
+// that has no answer within its timeout. If that had applied, the repetition would find the key held.
+func (c *testCluster) expectDelayedAcquisition(key, expectedText string) {
+	c.t.Helper()
+	waitUntil(c.t, "the lease delay rejected an acquisition with "+expectedText, func() bool {
+		output, status := runCommand(c.t, "", "lease", "acquire", key, "--holder=next", "--timeout=1s", c.getEndpointsFlag())
+		if status != 1 && status != 5 {
+			c.t.Fatalf("acquisition of %q in a lease delay: status %d and output %q, expected 1 and %q", key, status, output, expectedText)
+		}
+		return status == 1 && strings.Contains(output, expectedText)
+	})
 }

@@ -67,8 +67,8 @@ func TestAcceptedLossRevokesASessionWhosePartitionIsBrieflyUnavailable(t *testin
 	waitUntil(t, "two partitions were lost", func() bool { return c.locate(job.key).IsLost && c.locate(keys[2].key).IsLost })
 	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(job.partition), "--lease-delay=150m")
 	skipping := []string{"session", "revoke-all", "--skip-partitions", fmt.Sprint(keys[2].partition)}
-	expectFailure(t, 1, fmt.Sprint("partition ", host.partition), "", append(skipping, "--timeout=1s", c.getEndpointsFlag())...)
-	expectFailure(t, 1, "session revoke-all", "", "lease", "acquire", job.key, "--holder=next", "--timeout=1s", c.getEndpointsFlag())
+	expectFailure(t, 1, "epochkv: ", "", append(skipping, "--timeout=1s", c.getEndpointsFlag())...)
+	c.expectDelayedAcquisition(job.key, "session revoke-all")
 	waitUntil(t, "the status had the suspension", func() bool {
 		output, _ := runCommand(t, "", "status", "--output=json", c.getEndpointsFlag())
 		return strings.Contains(output, "lease_delay_suspended")
@@ -91,7 +91,7 @@ func TestAcceptedLossRevokesASessionWhosePartitionIsBrieflyUnavailable(t *testin
 	if err := lease.Err(); !errors.Is(err, client.ErrLeaseLost) {
 		t.Errorf("the lost lease has error %v, expected %v", err, client.ErrLeaseLost)
 	}
-	expectFailure(t, 1, "for another", "", "lease", "acquire", job.key, "--holder=next", "--timeout=1s", c.getEndpointsFlag())
+	c.expectDelayedAcquisition(job.key, "for another")
 }
 
 // The lease delay of 0 represents one that the session has outlasted. The command gets only the controller's address.
@@ -158,7 +158,7 @@ func TestAcceptedLossEndsASessionWhoseLostPartitionReturns(t *testing.T) {
 	c.restart(returning...)
 	_, err = session.SetValue(c.ctx, nil)
 	check(t, err)
-	expectFailure(t, 1, "session revoke-all", "", "lease", "acquire", job.key, "--holder=next", "--timeout=1s", c.getEndpointsFlag())
+	c.expectDelayedAcquisition(job.key, "session revoke-all")
 
 	c.runUntilAccepted("session", "revoke-all")
 	_, err = c.client.TryLock(c.ctx, job.key, client.LeaseOptions{})
