@@ -152,3 +152,115 @@ bench/tails usual records
 ```
 
 Nodes that were filled to a quota of 256 MiB peaked at 392 MiB resident with 8-byte values, and at 352 MiB with 2,000-byte values.
+
+## Removed from the manual for 0.4.0
+
+### Bursts and failovers under load
+
+Each row is one run of `fleet` on release 0.2.0 for 5 s, and no operation failed. Where the generator's lag exceeds 2 ms, the run is not valid, and its latencies include that lag.
+
+| Case | Flag | ops/s | Renewal p99, ms | Read p99, ms | Longest wait, ms | Lag p99, ms |
+|---|---|---|---|---|---|---|
+| All renewals within 200 ms of each second | `--renewal-phase burst` | 385,000 | 116 | 67 | 216 | 22 |
+| One of the three nodes killed | `--kill-after 7` | 560,000 | 72 | 57 | 298 | 4.6 |
+| One paused | `--pause-after 7` | 560,000 | 666 | 1,019 | 1,485 | 0.8 |
+
+Such bursts exceed the capacity while they last. Spread a fleet's renewals over their period.
+
+### Overload
+
+[limits.md](../docs/reference/limits.md#overload) describes what a node does when the load exceeds its capacity.
+
+These figures are of release 0.2.0 on separate machines, whose network passes through a tunnel that uses their cores. Three 2-core nodes sustain about
+60,000 ops/s. The main job runs at half of that, and a second `bench` on other machines adds reads for 30 s:
+
+```sh
+epochkv bench --rate 30000 --leases 35000 --workers 5000 --schedulers 400
+epochkv bench --rate N --leases 600 --workers 8 --schedulers 3000 --ttl 10m --read-share 0.9999 --warmup 0s --duration 30s
+```
+
+| Offered, ops/s | Runs | Goodput, ops/s | Renewal p99 in the median second, ms | In the worst second, ms |
+|---|---|---|---|---|
+| 60,000 | 1 | 56,400 | 205 | 524 |
+| 120,000 | 3 | 103,400 (100,900 to 105,400) | 295 (274 to 352) | 1,442 (1,016 to 2,032) |
+| 180,000 | 1 | 149,400 | 225 | 1,180 |
+| 240,000 | 1 | 189,600 | 205 | 393 |
+
+The six floods followed each other on one cluster, over TCP. No lease was lost, every partition kept serving, and the histories had no violation.
+From 4 s after each flood, no call failed. Goodput exceeds the capacity because reads wait for seconds and leave in batches, where those of one key share a request.
+Without TLS both loads are one tenant, so the main job's reads wait and fail too.
+
+![Goodput against offered load](earlier-figures/flood-goodput.svg)
+![Renewal p99 against offered load](earlier-figures/flood-renewal-p99.svg)
+
+When one of six such nodes added 100 ms to its packets, the main job's renewal p99 rose from about 50 ms to 260 to 440 ms. In each of
+three runs the node handed its partitions over, and p99 was under 80 ms after 4 s.
+
+A harsher overload [can end leases](../docs/known-issues.md).
+
+### Light loads
+
+These figures are of release 0.2.0.
+
+| Load | Result | Method |
+|---|---|---|
+| One sequential Go caller | p50 of 0.54 to 0.63 ms for a renewal, and 0.23 to 0.28 ms for a read | Range of a few runs |
+| `fleet` at 75,000 ops/s | Renewal p99 of 4.3 ms, and 49 µs of server CPU time for each operation | One run of 4 s |
+| An idle node with 100 partition copies | 1.9% and 2.1% of a core | Two runs on a shared machine |
+
+An operation costs more CPU time at a low rate, because fewer requests share each wake-up and each message.
+
+### gRPC workers
+
+10,000 workers and 100 schedulers, each with its own connection, offer 60,000 operations a second to three nodes with four cores each.
+There are 40,000 leases. Each cell has three runs of 6 s on release 0.3.0, in which no operation failed.
+
+| `bench/run`, with `--interface` | Server CPU time for each operation, µs | Read p50, ms | Read p99, ms |
+|---|---|---|---|
+| `grpc`: unary calls | 136, 133, 126 | 13, 12, 12 | 94, 79, 70 |
+| `grpc-stream`: one `Pipeline` stream for each client | 96, 96, 95 | 12, 12, 12 | 53, 52, 43 |
+
+Use the Go client for high rates or low latency. [The journal](gateway-connections.md) has the full command.
+
+### Operator calls
+
+`go test ./client -run '^$' -bench OperatorCalls -benchtime 300ms -lease-count N` runs three nodes in one process, with 64 partitions
+and 100 leases for each holder. These are means from one run of release 0.2.0, on a machine that other work overloaded, so only large ratios are significant.
+
+| Call | 1,000 leases | 6 million leases |
+|---|---|---|
+| `GetLease` | 0.25 ms | 0.18 ms |
+| `GetLeaseHistory` | 0.24 ms | 0.29 ms |
+| `ListFences`, one fence | 0.76 ms | 0.64 ms |
+| `DeletePrefix`, 100 keys | 2.7 ms | 3.1 ms |
+| `GetTraffic` | 2.7 ms | 12 ms |
+| `ListLeases` of one holder | 1.1 ms | 30 ms |
+| `RevokeLeases` | 3.5 ms | 38 ms |
+| `ListLeases` of all | 2.0 ms | 6.1 s |
+
+A search by holder scans all leases under its prefix, so its time grows with their number.
+
+### One tenant's flood
+
+One tenant floods one partition from 32 connections without backoff. Another renews a lease in that partition for 5 seconds.
+Default limits and TLS; the flooder and all six servers share four cores of a busy 32-core KVM guest. The figures are of release 0.2.0.
+
+| Flood | Other tenant's longest renewal | Failed | Owner's peak memory |
+|---|---|---|---|
+| Puts of 1 MiB | 0.85 s | 0 | 341 MiB |
+| The same through a relaying node | 0.49 s | 0 | 371 MiB |
+| Renewals with 4 KiB | 0.59 s | 0 | 259 MiB |
+| Small gets | 0.31 s | 0 | 129 MiB |
+| Gets of 1 MiB | 0.75 s | 0 | 354 MiB |
+| Gets of 1 MiB that are never read | 0.53 s | 0 | 575 MiB |
+
+### Memory and disk in 0.2.0
+With 600,000 leases and 610,000 records of 2 KB on three nodes with TLS (Linux, amd64, one run):
+
+```sh
+epochkv bench --leases 600000 --workers 200 --schedulers 10 --records 610000 --rate 20000 --duration 60s
+```
+
+| Live bytes | A node's peak resident memory | A node's disk at the end | A controller member's peak resident memory |
+|---|---|---|---|
+| 1.50 GB | 2.00 to 2.02 GB | 2.35 GB | 57 MB |

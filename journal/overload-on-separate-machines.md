@@ -1,7 +1,7 @@
 # Overload and a slow node on separate machines
 
 The admission rules and the client were tuned on one busy machine, where the generators compete with the nodes. These runs test them
-where each side has its own cores, and packets cost CPU time. [docs/reference/performance.md](../docs/reference/performance.md#overload) has the setup.
+where each side has its own cores, and packets cost CPU time. [earlier-figures.md](earlier-figures.md#overload) has the setup.
 The generators checked every answer. The histories were not checked.
 
 ## A flood of 90,000 reads a second
