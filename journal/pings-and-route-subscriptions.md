@@ -94,3 +94,19 @@ The seven were `admitQuery`, `isLoadExcluded`, `isSuspicionConclusive`, `awaitsF
 - A client forgets a lost split, but its lists and watches keep a cursor for each child. We infer that they stay unanswered, and have no test.
 - A worker dials six nodes that own none of its keys in an outage of 5 s, where a test allowed four, of which at most four are pending at its end. That is the price of finding a survivor within 10 s.
 - [Parallel probes once made a storm of single connections worse](bugs/single-connection-tries-endpoints-in-turn.md). The dials are now staggered, and slow down during handshakes, and [a later run](breaking-the-new-mechanisms.md#single-connections-after-a-cut) showed that this was not enough.
+
+## Pauses added up in a light client's timeout
+
+The full `owner-kill` failed in three of four runs: its probe was served up to 11.6 s after a fault, although the failover had taken 0.6 s. The short form has one round, and cannot show that.
+We first suspected a dial that the successor's earlier power loss had left half open. A trace of the probe's requests showed instead that it waited for 1.8, 3.1 and then 4.9 s before it pinged the paused owner, and as long again for the answer.
+
+A paused node answers its pings when it resumes, and that answer is a sample of the round trip. A sample counts as at most twice the timeout, so each pause multiplied the timeout, and a client with
+two calls in each round never offset that. Successive pauses cost it 2.5, 4.3, 6.8, 10.5 and 15.5 s.
+
+| Option | Why it lost or won |
+|---|---|
+| No sample from a suspected node | Not built. A path that really has become slow would never be learned. |
+| Samples that expire | Not built. It needs a timer's constant, and pauses in quick succession would still add up. |
+| **An answer within 200 ms limits the mean and the deviation to 200 ms** | It is evidence about the path, and changes nothing while the estimate is below that. |
+
+One pause can still lengthen the next detection to several seconds. The full scenario then passed in two of two runs.

@@ -49,3 +49,21 @@ The second change gains little here, because a simulated request costs milliseco
 In `zone-restart`, nodes exited 0.3 s after SIGTERM, while their clients still had the old routes. Linux limits its ICMP errors, so most clients found out by a timeout, which a busy node's window lengthens to 2 s.
 A node now runs on after its handover until it has sent no redirect for 200 ms, or for 2 s. An idle node exits at once. The simulator delivers every ICMP error, and so cannot show the gain.
 One short run each had longest waits of 1.5 s before and 1.1 s after, with over 45% steal time, which proves little.
+
+## A return to a saturated cluster
+
+A full `zone-restart` took 263 s for its three zones. We first suspected the limits of [stragglers](stragglers.md), but the log had no straggler. A log line in each planning round
+of a run at 50,000 ops/s showed eight pauses of 5 s in the returns, with two causes:
+
+1. **An overloaded node gets no more owners.** In a saturated cluster, a returned node was overloaded with one to five partitions, by its work as a replica, while the others owned 12 to 20. That caused three pauses, and probably a fourth.
+   The rule now has an exception for a returning zone while most nodes are saturated.
+2. **One report of a bad link stopped balancing, and nothing scheduled the next round.** That caused the other four. Rounds now continue during the doubt.
+
+| Build | Rate | Cores | Steal, % | Three restarts, s | Failed calls | Longest wait, s |
+|---|---|---|---|---|---|---|
+| Before | 67,500 | 14 | 35 | 263 | 585,392 | 15.3 |
+| Before | 50,000 | 14 | 17 | 123 | 7,350 | 15.1 |
+| The first change | 50,000 | 14 | 16 | 124 | 0 | 10.1 |
+| Both | 50,000 | 10 | 19 | 100 | 0 | 7.1 |
+
+Each row is one invalid run, so the table proves little, and the first change alone shortened nothing. Each change has a test on the controller's model that fails without them.
