@@ -142,3 +142,28 @@ The brief's load, 520,000 ops/s from 40,000 workers, had reads of 20 / 137 ms be
 
 Does the release keep every lease at full size through every fault, the owner's pause, the split, the rack's loss and the read flood included, with checked histories? And what are its latencies in three runs of 60 s?
 The generators get more room this time: 120 machines with 4 cores.
+
+## Where the time goes in release 0.4.0
+
+The build was `cf928088`, on which the behavior was frozen. [The manual](../docs/reference/scale.md#48-nodes) has the results. The generators' lag p99 was 11 to 42 ms, so they no longer
+confound the figures. The nodes still do: 10 to 19% steal time on the mean one, and 42 to 58% on the worst. The limits are those counted above.
+
+| | Steady, 1,690,000 ops/s | A zone is lost, at 1,690,000 | The same at 1,040,000 | All clients return, at 1,690,000 | The same at 1,040,000 |
+|---|---|---|---|---|---|
+| Took | Reads 70 / 494 ms (p50 / p99) | Renewal p99 under 1 s after 6 s | After 3 s | Renewal p99 under 1 s, 15 s after the cut's end | After 6 s |
+| The limit | Two echoes: 34 / 116 ms | 0.5 s | 0.5 s | 1.3 s | 1.3 s |
+| Half, 90% and all were done | | Of 178 partitions, 113 still waited after 1.3 s, 9 after 2.5 s, and none after 3.6 s | 45 after 1.3 s, none after 2.5 s | | |
+| Leases lost | 0, except in a start's aftermath | 0 | 0 | 11,307, and 828 later | 0 |
+| Why the last were last | Slow nodes and their peers | The survivors are at their packet limit | | Not traced | |
+
+In the second steady run a read's mean of 91 ms had these parts: lag and queue 3, the hold 7, the node's input 6, the confirmation 42, the response 1, and 32 for the client's hops and the packet's other reads.
+The nodes' machines were 73% busy, of which the store took 25 points and steal time 14. They waited for the disk for 2%.
+
+- **The reconnection at the full rate is not solved.** [The client's changes](reconnection.md) ended the losses on twelve nodes, and this run at 1,040,000 has none. But at 1,690,000 it lost more than any earlier run: 11,307, against 40 and 1,304.
+  The losses are spread evenly over the generators, and equal a third of one node's leases, so we suspect one node with 50% steal time. We did not trace it, and did not run the earlier client on these machines. So this run does not show that the changes help at that rate, and cannot exclude that they hurt.
+- **A start of all clients is the only event that lost leases at both rates.** An acquisition is an ordinary call, and can take most of its 15 s. The generator then renews on its fixed schedule, where a handle would renew at once. That may explain the few. It does not explain the run with 4,047.
+- **Reads fail while a zone is down, at the full rate.** They began 35 s after the loss, shortly after 18 partitions had left three nodes that were marked as slow. We did not trace whether that overloaded the others.
+- **The flood ended no lease,** although 3,000 new clients doubled the load. Its reads were 96 to 98% served.
+- **The steady p99 is twice that of the median generator in the runs above,** which lasted 25 s. These last 60 s, and include several reliefs of slow nodes.
+
+This cluster took 331 core-hours.
