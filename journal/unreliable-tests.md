@@ -48,3 +48,17 @@ The library's default stays at 500 ms, because a program that keeps running comp
 `TestBulkCommandsSelectByHolderAndPrefix` once printed `deleted 2475` for 2,500 keys. It did not check the `Batch` that wrote them. In that run's log, two disks counted as stalled and
 a partition failed over during the batch, and no epoch changed during the deletes. So we infer that 25 writes had reached their timeout of 15 s. The test now checks the batch.
 To exclude a wrong count, we ran `delete --prefix` of 2,500 keys 60 times, and killed and restarted a node during 53 of them. Each printed 2500, and left no key.
+
+## Other failures
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestDescendantsEndIfLockAndItsSupervisorAreKilled` | It took a zombie for a survivor. This guest's PID 1 needed 1.3 to 2.0 s to reap an orphan, and the test's TTL is 2 s. Under a subreaper that never reaps, it failed three of three runs, and each `sleep` was a zombie. | It and `TestDescendantThatLockMayNotSignalEndsBeforeNextHolder` accept a zombie, and check at the same moment as before. With `--containment none`, the first still failed three of three runs. |
+| `TestMisconfiguredNodeHasItsExitStatus` | The node had another cluster's controllers, but rejoined its own cluster instead of exiting. A leader sends periodic hints to a silent node's address, and we infer that one came first. | The node listens on another port. 25 of 25 runs passed. |
+| `TestConcurrentListsOfManyPartitionsSucceed` | Under the race detector on a busy machine, a list waited for more than its 5 s. | `-short` skips it, so it runs only without the race detector. |
+| The simulator's package on 2 cores | It took 955 s of CPU time on the busy guest, and reached `go test`'s timeout of 10 minutes. The profile is flat, with 7% in the collector's workers. | Below 4 cores, 17 simulations of busy clusters are skipped. The rest took 292 s. CI on a larger machine runs all. |
+
+Without root and on 2 cores, every other package passed, in 30 minutes with the compilation.
+
+Under the race detector, `internal/controller/fsm` takes about 300 s and `internal/testing/e2e` about 275 s, since their tests mostly run one at a time. They set the duration of `.ci/run race`.
+Dividing them among processes would shorten it, and was not tried.

@@ -72,6 +72,15 @@ func findChild(t *testing.T, parent int, name string) int {
 	return 0
 }
 
+// expectExited accepts a zombie, because PID 1 can take seconds to reap an orphan. It kills a process that still runs.
+func expectExited(t *testing.T, pid int) {
+	t.Helper()
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // The signal fails too if the process has been reaped.
+	if !strings.Contains(string(status), "\nState:\tZ") && syscall.Kill(pid, syscall.SIGKILL) == nil {
+		t.Errorf("process %d runs beside the next holder:\n%s", pid, status)
+	}
+}
+
 // killWithSupervisor kills the lock pid and its supervisor, so that neither can react to the other's death.
 func killWithSupervisor(t *testing.T, pid int) {
 	t.Helper()
@@ -125,9 +134,7 @@ func TestDescendantThatLockMayNotSignalEndsBeforeNextHolder(t *testing.T) {
 		if _, err := s.Client.Lock(t.Context(), "k", client.LeaseOptions{}); err != nil {
 			t.Fatal(err)
 		}
-		if syscall.Kill(command, syscall.SIGKILL) == nil {
-			t.Errorf("process %d runs beside the next holder", command)
-		}
+		expectExited(t, command)
 		process.signal(t, syscall.SIGCONT)
 		process.expectExit(t, 3, "")
 	})

@@ -265,9 +265,7 @@ func TestDescendantsEndIfLockAndItsSupervisorAreKilled(t *testing.T) {
 	if _, err := s.Client.Lock(t.Context(), "k", client.LeaseOptions{}); err != nil {
 		t.Fatal(err)
 	}
-	if syscall.Kill(descendant, syscall.SIGKILL) == nil {
-		t.Errorf("descendant %d runs beside the next holder", descendant)
-	}
+	expectExited(t, descendant)
 }
 
 func TestLockGivesGracePeriodAfterRevocation(t *testing.T) {
