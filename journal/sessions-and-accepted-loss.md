@@ -46,3 +46,19 @@ The Go, Python and Java handles, the gateway and the command line already checke
 | **A response about a session has a checksum of its key and token, which the attachment must repeat** | Validation checks it with no state. It is not stored. |
 
 The checksum is no signature. A client that computes it for an ordinary lease harms the holder of its own lease, as it could by ignoring a deadline.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `spec/session.pml` with `ACCEPTED_LOSS` | 675,592 states without a violation. Its four mutants fail. One of them, which suspends no delay, is the earlier design after the loss of its mark. |
+| The simulator's `lost-attachment`, which runs the product's `sessions.RevokeAll` | 300 seeds passed. It kills three mutants in its first seed, and one in its fifth. |
+| `accepted-loss`, `host-faults` and `random-sessions` | 200 new seeds each, and 100 of `lost-lease` |
+
+The model has one operator at a time, and neither it nor the scenario has a split during the revocation.
+
+## What I had wrong
+
+- The command first failed if the revocation did. A script that repeats `accept-loss` until it succeeds then never ended, because the repetition is rejected. It now prints a warning.
+- To work with only the controller's addresses, the revocation dialled the nodes' advertised ones. That bypassed a tunnel, until `--single-connection` was exempted.
+- Three mutants seemed to survive 300 seeds. The scenario had caught them, in words that the search did not recognize as a broken promise.

@@ -53,3 +53,14 @@ The restart of the lease delay after the revocation is gone, since the delay now
 | Compaction, a restore, two namespaces with TLS | Old watches end as compacted. Neither namespace reaches the other's keys, leases or events. |
 
 Not checked: HTTP or gRPC holders and leases in transactions under faults, first-come order under faults, running holders through a restore, and a cut between only two nodes.
+
+## Each interface through each fault
+
+A later script, run once, created a session with five keys, a semaphore, two readers, an offered transfer and the leases of a transaction through each of HTTP, gRPC and the command line.
+It then moved every partition, split each, killed a node, or restarted the cluster, and checked and ended all that state. All 488 checks held. A writer, a reader and a second writer that waited through the first three faults were served in that order.
+After a restore as a test copy, old tokens were rejected, attached leases were held, attached plain keys were gone, and every feature worked again.
+
+| Finding | Outcome |
+|---|---|
+| A session that was closed just after a move or a split kept its keys for 14 s, because its new owner did not know who had asked | The guide had promised half a second. It now states 15 s for that case. |
+| A restored lease that a transfer had offered cannot be claimed, and expires | The guide says so. |
