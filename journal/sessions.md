@@ -59,3 +59,18 @@ I had assumed that CPU time follows the number of renewals, which falls to a fif
 on 1.3 cores. Context switches took 28% of that, most of them from the event loop's paced sleeps, and log writes 15%. Each renewal arrives alone, and so pays for its own wake-ups, its own sync on three disks and its own messages.
 With fifteen times as many, they share those. The questions, which I had feared, are not among the first 90 entries of the profile.
 So the cost is the node's at any low rate, and the remedy belongs in the event loop and the log: a renewal that is not urgent could wait some milliseconds for others.
+
+### On a quiet machine
+
+One later run had 0.5% steal time: **2.44 cores with separate renewals, and 1.90 with sessions, a ratio of 0.78.** The 199,950 leases of the dead hosts were all free 0.41 s after the TTL, and no other was lost.
+
+| Suspect | Finding |
+|---|---|
+| The two sides differ in TTL or period | No. Both have the defaults, and so about 120,000 and 8,000 renewals a second. |
+| The idle cost of the nodes | Little. The three took 0.11 and 0.13 cores, in two runs on a busy machine. The target is 0.49. |
+| Ten hosts share a client | It favors the separate renewals, which then share packets. Not measured. |
+| Wake-ups | By the profile above, yes. A session's renewal costs about 220 µs with its questions, and a separate one 19. |
+
+The pace makes batches only of what arrives within 500 µs, which is one or two renewals for each node. So the remedy must make renewals arrive together, or hold them.
+[A prototype](sessions/renewal-grid.patch) rounds the renewal times of all sessions down to a grid of 20 or 100 ms on the wall clock. It adds no latency, but needs synchronized clocks to gain anything, and makes bursts.
+**It is unmeasured:** both attempts, with 40,000 and 10,000 hosts, timed out while opening their sessions, on four cores that another load had saturated.
