@@ -172,6 +172,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [An independent test of the guide and of upgrades](guide-and-upgrade-test.md)
 - [An independent test of zones, repairs and full disks](zone-and-repair-review.md)
 - [An independent test of the Python and Java clients](testing-the-native-clients.md)
+- [The models, mutants and seeds of 0.4.0, and its frozen format](release-checks.md)
 - [Bugs found](bugs-found.md)
 - [The load generator](load-generator.md)
 - [Giving etcd its best rate](etcd-comparison.md)
