@@ -162,6 +162,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Planted bugs](mutation-testing.md)
 - [Faults on real processes](real-process-faults.md)
 - [Yardsticks for a wide cluster and for failures at peak load](peak-scenarios.md)
+- [The full scenarios before release 0.4.0](full-scenarios.md)
 - [Checks for overload of the CPU and the network](overload-checks.md)
 - [Faults against the scheduler, pings, heartbeats and streams](breaking-the-new-mechanisms.md)
 - [Faults against joins, snapshots, large reads and accepted losses](breaking-joins-and-sessions.md)
