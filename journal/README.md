@@ -177,6 +177,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Bugs found](bugs-found.md)
 - [The load generator](load-generator.md)
 - [Giving etcd its best rate](etcd-comparison.md)
+- [The one-machine figures of 0.4.0](release-figures.md)
 - [The one-machine figures of 0.2.0](one-machine-figures.md)
 - [Figures of releases 0.1.0 to 0.3.0](earlier-figures.md)
 - [What broke at each size](scale.md)
