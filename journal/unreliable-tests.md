@@ -58,7 +58,12 @@ To exclude a wrong count, we ran `delete --prefix` of 2,500 keys 60 times, and k
 | `TestConcurrentListsOfManyPartitionsSucceed` | Under the race detector on a busy machine, a list waited for more than its 5 s. | `-short` skips it, so it runs only without the race detector. |
 | The simulator's package on 2 cores | It took 955 s of CPU time on the busy guest, and reached `go test`'s timeout of 10 minutes. The profile is flat, with 7% in the collector's workers. | Below 4 cores, 17 simulations of busy clusters are skipped. The rest took 292 s. CI on a larger machine runs all. |
 
+Two tests still depend on spare CPU time, and are unchanged. Both failed only under the race detector, with many times the clusters for each core that CI has:
+
+- `TestBenchThroughEachGatewayRecordsAHistoryThatPassesCheck` counted 112 errors once, with up to 20 clusters on 4 busy cores. No answer was wrong. They were probably rejections for overload, but the errors were not kept.
+- `TestAdministrativeCommandsExplainRejections` saw `healthy: false` without a list of controller members once, with 32 clusters on 9 busy cores. `status` waits 2 s for that list.
+
 Without root and on 2 cores, every other package passed, in 30 minutes with the compilation.
 
-Under the race detector, `internal/controller/fsm` takes about 300 s and `internal/testing/e2e` about 275 s, since their tests mostly run one at a time. They set the duration of `.ci/run race`.
+Under the race detector, `internal/controller/fsm` takes about 300 s and `internal/testing/e2e` about 275 s, since their tests mostly run one at a time. They set the duration of `.ci/run race`, which was 442 s in a full run of about 28 minutes.
 Dividing them among processes would shorten it, and was not tried.
