@@ -167,6 +167,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Faults against the scheduler, pings, heartbeats and streams](breaking-the-new-mechanisms.md)
 - [Faults against joins, snapshots, large reads and accepted losses](breaking-joins-and-sessions.md)
 - [Tests that had been relaxed](relaxed-tests.md)
+- [The reproductions of earlier bugs, run again](earlier-bugs-again.md)
 - [Tests that failed by chance](unreliable-tests.md)
 - [The independent audit](independent-audit.md)
 - [An independent test of revocations, lease delays and containment](lease-mechanisms-test.md)

@@ -155,4 +155,9 @@ A model that wrote none of them compared each changed test with its form at `5e3
 | Tests of the command line; Python's ports | A checked set-up, a changed signature, a narrower range | As strict |
 | `TestConcurrentListsOfManyPartitionsSucceed` | Skipped with `-short` | Accepted: the ordinary run has it unchanged. Its concurrency is no longer under the race detector. |
 | Simulations of a busy cluster | Skipped below 4 cores, unless `-seeds` is set | Accepted: CI runs them unchanged. On two cores, `go test ./...` now checks less. |
+| Tests of the lease delay on real processes | An unanswered acquisition is repeated | As strict: a grant still fails the test, and the rejection's text is still required |
+| | A failed `session revoke-all` may have any message | Slightly weaker: no test now requires that it names the unavailable partition. Its exit status and the lasting suspension are checked. |
+| Audit's `TestMisconfiguredNodeHasItsExitStatus` | The node listens on another port | Right: at its own address it can rightly rejoin its cluster. The assertions are the same. |
+| Two tests of `lock`'s descendants | A zombie counts as ended | Right: it runs no code, and the check has the same moment |
+| Fixtures of stored formats | Format 4 is added | Stricter: the earlier fixtures and their checks are unchanged |
 | `TestAdditionsWithOldCursorsAreLimitedForEachCallerAndForTheNode` | This check's own fix overwrote its file | A mistake, which the list of changed files showed two minutes later. Restored unchanged. |
