@@ -6,26 +6,15 @@ The runs had idle priority on a 32-core guest whose load average was 110 to 310,
 
 ## Models
 
-162 of the 186 searches at `ce433024` ran, each with its expected result. They include every search of the models that are new since 0.3.0: `lease`, `permit`, `rollback` and `session`.
+173 of the 186 searches at `ce433024` ran, each with its expected result. They include every search of the models that are new since 0.3.0: `lease`, `permit`, `rollback` and `session`.
 `session.pml` then changed, and its 11 searches ran again at `1c63f84c`, with the expected results.
 
-These 24 did not finish, or did not start. Their models have not changed since `53f6f53`.
+These 13 did not finish, or did not start. Their models have not changed since `53f6f53`.
 
 ```text
-partition MAX_EPOCH=2 MAX_RESTARTS=2 SPLIT
-partition MAX_EPOCH=3 MAX_RESTARTS=1
-partition MAX_EPOCH=2 MAX_RESTARTS=1 CLONED_NODE=1
-partition MAX_EPOCH=2 MAX_RESTARTS=0 MOVES LOST_NODE
-partition MAX_EPOCH=2 MAX_RESTARTS=0 MOVES SPLIT
-partition MAX_EPOCH=2 MAX_RESTARTS=2 LATE_PROMISES
-partition MAX_EPOCH=1 MAX_RESTARTS=2 MOVES
-partition MAX_EPOCH=3 MAX_RESTARTS=0 LOST_NODE
-partition MAX_EPOCH=3 MAX_RESTARTS=0 SPLIT
 partition MAX_EPOCH=2 MAX_RESTARTS=0 EXCLUSION CLONED_NODE=1
 partition MAX_EPOCH=2 MAX_RESTARTS=0 EXCLUSION CLONED_NODE=0
 partition MAX_EPOCH=2 MAX_RESTARTS=1 EXCLUSION
-partition MAX_EPOCH=1 MAX_RESTARTS=1 EXCLUSION MOVES
-partition MAX_EPOCH=2 MAX_RESTARTS=0 EXCLUSION LOST_NODE
 partition MAX_EPOCH=2 MAX_RESTARTS=0 EXCLUSION SPLIT
 partition MAX_EPOCH=2 MAX_RESTARTS=1 REPLICA_READ
 partition MAX_EPOCH=3 MAX_RESTARTS=0 REPLICA_READ
@@ -50,19 +39,20 @@ All 128 were killed in `.ci/run` at `5b48158f`, and the unmodified code passed t
 |---|---|---|---|
 | `ce433024` | `random` | 5,000 | 0 |
 | `ce433024` | `random-sessions`, `random-rollbacks`, `random-datagrams`, `random-replica-reads`, `namespaces`, `permits`, `fences`, `sparse-watches` | 600 of each | 1 |
-| `cf928088` | `random` | 13,200 | 0 |
-| `cf928088` | `fences` 100, `namespaces` 200, `permits` 199, `random-datagrams` 200, `random-replica-reads` 100, `random-rollbacks` 200, `random-sessions` 1,100, `sparse-watches` 100 | 2,200 | 2 |
+| `cf928088` | `random` | 24,000 | 0 |
+| `cf928088` | `fences` 300, `namespaces` 300, `permits` 300, `random-datagrams` 300, `random-replica-reads` 300, `random-rollbacks` 300, `random-sessions` 2,000, `sparse-watches` 200 | 4,000 | 3 |
 
-No seed broke a rule of safety. A seed of `random` takes about 0.4 s of a core, so 100,000 need 11 core-hours.
+No seed reported a violation of safety. A failed seed ends before the last checks of its history. A seed of `random` takes about 0.4 s of a core, so 100,000 need 11 core-hours.
 
-### The two seeds that failed
+### The seeds that failed
 
 | Seed | Message | Cause |
 |---|---|---|
-| `permits`, 1799570294000094, at `ce433024` | Waited 10 s for a rejected permit | The scenario's own precondition, before any fault. The seed delays 3% of the messages by up to 2.8 s. Calls were answered throughout, but no rejection reached a caller within its timeout. |
+| `permits`, 1799570294000094 at `ce433024`, and 1799572850015308 at `cf928088` | Waited 10 s for a rejected permit | The scenario's own precondition, before any fault. Both delay 3% of the messages by up to 2.5 s or more. Hundreds of calls were answered, but the scenario counted no rejection. |
 | `random-sessions`, 1799572850014668, at `cf928088` | A session's key remains after its hosts have stopped | The seed has a TTL of 208 ms, and commits that take 250 to 400 ms. An acquisition repeats its first renewal until one takes under half of the TTL, and this one had no deadline. It sent renewals for 250 s, and never returned. |
+| `random-rollbacks`, 1799572850020905, at `cf928088` | Waited 2 minutes for the members to follow one leader | **Not found.** One member of five got another disk 0.15 s after a recovery had formed its group. It followed the new leader, then logged that a recovery had replaced its group, left it, and joined no other. The four others kept a leader. |
 
-The second is [a known issue](../docs/known-issues.md#a-lock-whose-ttl-is-too-short-for-the-cluster-never-returns). `OpenSession` and `TryLock` have the client's timeout, so only a call that waits can do that.
+The last two are [known issues](../docs/known-issues.md). `OpenSession` and `TryLock` have the client's timeout, so only a call that waits can renew without end.
 
 ## Format 4
 
