@@ -170,6 +170,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [The reproductions of earlier bugs, run again](earlier-bugs-again.md)
 - [Tests that failed by chance](unreliable-tests.md)
 - [The independent audit](independent-audit.md)
+- [An independent record of the promises of 0.4.0](promise-record.md)
 - [An independent test of revocations, lease delays and containment](lease-mechanisms-test.md)
 - [An independent test of the guide and of upgrades](guide-and-upgrade-test.md)
 - [An independent test of zones, repairs and full disks](zone-and-repair-review.md)
