@@ -12,6 +12,7 @@ Latencies are in ms. \* marks an invalid run: 1% of steal time or more, or a gen
 | Load | 0.3.0 | 0.4.0 | Target |
 |---|---|---|---|
 | `fleet` | 650,000: 15.9\*, 10.8, 11.7 | 900,000: 44\*, 95\*, 25 | 1.5x: **missed.** Neither is within 10 ms at these rates. |
+| `fleet`, on another guest | 620,000: 11.6\*, 9.1, 9.6 | 850,000: 38\*, 10.8, 8.3 | 1.5x: **missed,** with 1.37x |
 | With TLS | 480,000: 14.0, 9.6, 7.5; 1,013 to 1,080 MiB | 800,000: 31, 8.5, 7.5; 657 to 771 MiB | 1.75x and 600 MiB: **missed,** with 1.67x |
 | 520,000: read p50 | 3.37, 3.88, 3.77 | 2.79, 2.60, 2.72 | 0.6x: **missed,** with 0.72x |
 | 520,000: renewal p99.9 | 14.1, 20.9, 14.2 | 8.7, 8.7, 9.3 | 0.6x: **missed,** with 0.61x |
@@ -19,7 +20,7 @@ Latencies are in ms. \* marks an invalid run: 1% of steal time or more, or a gen
 | Wide | 240,000: 14.2, 12.9, 12.4; 47 µs/op | 500,000: 13.5, 12.3, 12.8; 18 µs/op | 2x: 2.08x at an equal p99. Both have room below 25 ms. |
 | `batched`, 16 clients | 1.9 million: 9.9, 9.3, 10.1 | 2.2 million: 434\*, 13.9, 12.3 | 1.25x: **missed.** 1.16x is not within 10 ms, and its p99.9 is 190 against 15 to 20. |
 
-4 of these 30 runs were invalid. Only 0.3.0's invalid run had failures: 119,861. A further run of 10 s with TLS at 800,000 recorded its history, with a p99 of 6.9. `check` linearized all 14.6 million operations, and found no violation.
+6 of these 36 runs were invalid. Only 0.3.0's invalid run at 650,000 had failures: 119,861. A further run of 10 s with TLS at 800,000 recorded its history, with a p99 of 6.9. `check` linearized all 14.6 million operations, and found no violation.
 
 An earlier round had 12 to 27% of steal time, so all its 8 runs were invalid. 0.3.0 had a p99 of 1.9 s at 650,000, 75 ms with TLS at 480,000, 2.3 s on `batched` and 50 ms on the wide profile.
 0.4.0 had 16 to 18 s at 900,000, with TLS at 850,000 and on `batched`, with millions of failures, and 73 ms on the wide profile at 520,000.
