@@ -3,7 +3,7 @@
 ## The problem
 
 CI runs only the short forms of `epochkv verify`. The release needed each full form on its final behavior. We had 14 cores of a shared 32-core guest, and under an hour for the final build.
-The guest's load average was 70 to 440, so **no run at peak load is valid, and none shows a pass at the specified size.** No history had a wrong answer or a lost write. Stopped runs may lack their final read.
+The guest's load average was mostly 70 to 440, so **only one run at peak load is valid, and none shows a pass at the specified size.** No history had a wrong answer or a lost write. Stopped runs may lack their final read.
 
 The scenarios at peak ran with `--zone-cores 1` and a fixed `--rate`, because the default size needs 21 cores, and a search for the capacity ten minutes. We began at the rates of [a calmer machine](peak-scenarios.md#the-new-mechanisms-on-ten-shared-cores),
 and lowered them because the cluster did not sustain them without a fault. A rate is therefore no known share of the capacity.
@@ -16,7 +16,8 @@ and lowered them because the cluster did not sustain them without a fault. A rat
 - A slow node's probation restarts with any delay of 40 ms, also one that all nodes have. We infer from the code that this kept a zone, and once a node, without partitions for two minutes.
   The first `zone-gray-slow` shared its cores with the simulator's tests. Not fixed.
 
-**Our mistake** was to give some scenarios too few cores, in order to run more at once. `grow` and `reconnect-storm` on two, and `rack-loss` and `watched-zone-loss` on six, were overloaded by their own load.
+**Our mistake** was to give some scenarios too few cores, in order to run more at once. `grow` and `reconnect-storm` on two, and `rack-loss` and `watched-zone-loss` on six, were overloaded by their own load. The final `split-move` and the second `slow-node` shared four cores with `one-way-cut`.
+That probably explains their failures, but we did not repeat them. In `split-move`, 5,816 calls failed.
 
 ## The final behavior
 
@@ -56,17 +57,27 @@ The servers and clients of `20742ea2` are those of the release. Steal time is th
 | `paused-waiter` | `20742ea2` | 2 |  | 12 | 16 | 0 | 0.5 | Passed |
 | `slow-watcher` | `20742ea2` | 2 |  | 20 | 10 | 0 | 0.5 | Passed |
 | `rolling-restart` | `20742ea2` | 2 |  | 86 | 5 | 0 | 4.6 | Passed |
+| `one-way-cut` | `20742ea2` | 4 |  | 1071 | 12 | 0 | 6.3 | Passed |
+| `split-move` | `20742ea2` | 4 |  | 807 | 9 | 0 | 74.6 | Failed: wait |
 | `fleet-reconnect` | `20742ea2` | 10 | 65,000 | 78 | 22 | 0 | 23.3 | Invalid. Failed: rate not sustained, recovery, renewal wait |
 | `overload` | `20742ea2` | 4 |  | 323 | 13 | 0 | 2.6 | Passed |
 | `zone-loss` | `20742ea2` | 10 | 50,000 | 146 | 22 | 0 | 15.5 | Invalid. Failed: rate not sustained, recovery, renewal wait, wait, failed calls |
 | `zone-restart` | `20742ea2` | 10 | 50,000 | 148 | 27 | 0 | 3.9 | Invalid. Failed: rate not sustained, wait |
 | `short-timeout` | `20742ea2` | 4 |  | 29 | 15 | 0 | 4.7 | Passed |
+| `slow-node` | `20742ea2` | 4 |  | 338 | 5 | 0 | 3.1 | Failed: wait, handover time |
 | `fleet-udp-block` | `20742ea2` | 10 | 30,000 | 55 | 30 | 7 | 15.2 | Invalid. Failed: rate not sustained, lost leases |
 | `fleet-cold-start` | `20742ea2` | 10 | 40,000 | 56 | 21 | 0 |  | Invalid. Failed: goodput |
 | `zone-gray-paused` | `20742ea2` | 10 | 30,000 | 57 | 21 | 0 | 2.7 | Invalid. No miss |
 | `zone-gray-cut` | `20742ea2` | 10 | 30,000 | 120 | 15 | 0 | 1.5 | Invalid. No miss |
+| `zone-gray-lossy` | `20742ea2` | 10 | 30,000 | 122 | 14 | 0 | 6.2 | Invalid. Failed: recovery, renewal wait |
+| `zone-gray-slow` | `20742ea2` | 10 | 30,000 | 119 | 21 | 0 | 1.5 | Invalid. Failed: rate not sustained |
+| `zone-loss-permanent` | `20742ea2` | 10 | 30,000 | 126 | 9 | 0 | 3.0 | Invalid. No miss |
+| `fleet-without-udp` | `20742ea2` | 10 | 30,000 | 55 | 1 | 0 | 0.9 | Passed |
+| `grow` | `20742ea2` | 10 |  | 42 | 0 | 0 | 0.7 | Passed |
+| `reconnect-storm` | `20742ea2` | 10 |  | 55 | 2 | 0 | 5.9 | Passed |
+| `fleet-reconnect` | `20742ea2` | 14 | 65,000 | 66 | 6 | 9 | 18.2 | Invalid. Failed: recovery, renewal wait, lost leases |
 
-**No finished run on this build:** `lagging-survivor`, `split-move`, `one-way-cut`, `reconnect-storm`, `grow`, `load-curve`, `zone-loss-permanent`, `zone-gray-slow`, `zone-gray-lossy`, `fleet-without-udp`, `peak-capacity`. The short forms of the 30 scenarios that need no cores of their own passed once, on two cores. No mark was removed.
+**No finished run on this build:** `lagging-survivor`, `load-curve`, `peak-capacity`. The short forms of the 30 scenarios that need no cores of their own passed once, on two cores. No mark was removed.
 
 ## Earlier builds
 
@@ -139,6 +150,7 @@ It read each handle's remaining time four times a second until the main job ende
 | `fleet-reconnect` | `ce433024` | 60,000 | 3 × 100 | **3,483** of 4,500 | 0 | 300 | **36** of 4,500 | 0 | 0 |
 | `fleet-reconnect` | First change | 40,000 | 10 × 20 | 0 of 3,000 | 3.0 | 200 | 0 of 3,000 | 3.7 | 0 |
 | `fleet-reconnect` | `20742ea2` | 65,000 | 10 × 20 | 0 of 3,000 | **0.2** | 200 | 0 of 3,000 | 3.7 | 0 |
+| `fleet-reconnect` | `20742ea2` | 65,000 | 10 × 20 | **2** of 3,000 | 0 | 200 | **237** of 3,000 | 0 | **9** of 75,000 |
 
 The generators' cores were full in every `fleet-reconnect`. A Python client makes a TLS handshake with each of its owners, about 900 for a process of 100 clients, and each such process used 27 s of CPU time in under a minute.
-We changed the rate and the processes together, so the runs do not show whether the nodes or the holders were the limit. The last run's margin is too thin to count as a pass.
+We changed the rate and the processes together, so the runs do not show whether the nodes or the holders were the limit. The last run had 14 cores and only 4% of steal time, and sustained its rate before the cut. So load from other work does not explain these losses, and **`fleet-reconnect` is not met for any language.**
