@@ -76,9 +76,9 @@ func TestServerLeavesALaterFormatUnchanged(t *testing.T) {
 		edit           func([]byte)
 		highestVersion int
 	}{
-		{c.nodes[replicas[0]], "wal-*", raiseLogVersion, 4},
+		{c.nodes[replicas[0]], "wal-*", raiseLogVersion, 5},
 		{receiver, "snapshot-*", raiseSnapshotVersion, 1},
-		{c.controllers[0], "wal-*", raiseLogVersion, 4},
+		{c.controllers[0], "wal-*", raiseLogVersion, 5},
 	} {
 		stopServer(t, test.server)
 		file, before := editFirstFile(t, filepath.Join(test.server.DataDirectory, test.pattern), test.edit)

@@ -34,7 +34,7 @@ var releaseCommits = map[int]string{
 const (
 	// previousClusterVersion is that of the only release from which a rolling upgrade starts.
 	previousClusterVersion = 3
-	currentClusterVersion  = 4
+	currentClusterVersion  = 5
 )
 
 func runProgram(t *testing.T, program string, arguments ...string) {

@@ -13,13 +13,15 @@ const (
 	ClusterVersion3 ClusterVersion = 3
 	// ClusterVersion4 is the version of release 0.4.0.
 	ClusterVersion4 ClusterVersion = 4
+	// ClusterVersion5 is the version of release 0.5.0.
+	ClusterVersion5 ClusterVersion = 5
 
 	// MinClusterVersion is the lowest version at which this binary serves. It migrates a cluster that is below it.
 	MinClusterVersion = ClusterVersion3
 	// MinMigratorVersion is the lowest MaxClusterVersion of a binary that never serves below MinClusterVersion.
 	MinMigratorVersion = ClusterVersion4
 	// MaxClusterVersion is the highest version that this binary supports, and the version of a new cluster.
-	MaxClusterVersion = ClusterVersion4
+	MaxClusterVersion = ClusterVersion5
 )
 
 // Release names this release. deploy/build reads it for the names of the packages.

@@ -54,6 +54,7 @@ type modelNode struct {
 
 	// stored is the node's own record on its disk, from cluster version 4 on.
 	stored              *wire.NodeInfo
+	storedVersion       uint32
 	storedOthers        map[uint32]*wire.NodeInfo
 	isRegistryRequested bool
 
@@ -189,7 +190,7 @@ func (n *modelNode) applyUpdate(update *wire.MapUpdate) {
 	}
 	if update.ClusterVersion >= uint32(ids.ClusterVersion4) && n.knownNodes[n.id].GetIncarnation() == n.incarnation &&
 		n.knownNodes[n.id].DrainRevision >= n.stored.GetDrainRevision() {
-		n.stored = n.knownNodes[n.id]
+		n.stored, n.storedVersion = n.knownNodes[n.id], update.ClusterVersion
 	}
 	for _, info := range update.Partitions {
 		n.applyInfo(info)
@@ -333,7 +334,7 @@ func (n *modelNode) step() {
 func (n *modelNode) send(envelope *wire.Envelope) {
 	n.reportedAt, envelope.ReplyAddress = n.cluster.now, n.name
 	if n.stored != nil {
-		envelope.Summary = &wire.ClusterSummary{ClusterVersion: uint32(ids.ClusterVersion4)}
+		envelope.Summary = &wire.ClusterSummary{ClusterVersion: n.storedVersion}
 	}
 	if !n.dropsOutbound {
 		n.cluster.deliver(envelope)

@@ -9,7 +9,7 @@ import (
 
 const (
 	// formatVersion is the highest that this release reads. The versions differ only in their records.
-	formatVersion      = 4
+	formatVersion      = 5
 	firstFormatVersion = 1
 	// frameHeaderBytes is the size of the checksum and of a frameHeader.
 	frameHeaderBytes = 44
