@@ -388,7 +388,9 @@ type NamespaceWatch struct {
 	// accepts_compacted lets a watch that is nearly current read the events that a compaction has not yet removed.
 	AcceptsCompacted bool `protobuf:"varint,4,opt,name=accepts_compacted,json=acceptsCompacted,proto3" json:"accepts_compacted,omitempty"`
 	// namespace_id, if not 0, makes the watch fail in a later namespace of the same name.
-	NamespaceId   uint64 `protobuf:"varint,5,opt,name=namespace_id,json=namespaceId,proto3" json:"namespace_id,omitempty"`
+	NamespaceId uint64 `protobuf:"varint,5,opt,name=namespace_id,json=namespaceId,proto3" json:"namespace_id,omitempty"`
+	// omits_previous leaves the previous states out of the events. An owner of release 0.4.0 ignores it.
+	OmitsPrevious bool `protobuf:"varint,6,opt,name=omits_previous,json=omitsPrevious,proto3" json:"omits_previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *NamespaceWatch) GetNamespaceId() uint64 {
 		return x.NamespaceId
 	}
 	return 0
+}
+
+func (x *NamespaceWatch) GetOmitsPrevious() bool {
+	if x != nil {
+		return x.OmitsPrevious
+	}
+	return false
 }
 
 // KeyRange is as in etcd: only key if end is empty, all keys from key on if end is "\0", and else [key, end).
@@ -1678,13 +1687,14 @@ const file_internal_wire_namespace_proto_rawDesc = "" +
 	"\vfirst_lease\x18\x04 \x01(\x03H\x01R\n" +
 	"firstLease\x88\x01\x01B\b\n" +
 	"\x06_leaseB\x0e\n" +
-	"\f_first_lease\"\xda\x01\n" +
+	"\f_first_lease\"\x81\x02\n" +
 	"\x0eNamespaceWatch\x12*\n" +
 	"\x04keys\x18\x01 \x01(\v2\x16.epochkv.wire.KeyRangeR\x04keys\x12%\n" +
 	"\x0efirst_revision\x18\x02 \x01(\x03R\rfirstRevision\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12+\n" +
 	"\x11accepts_compacted\x18\x04 \x01(\bR\x10acceptsCompacted\x12!\n" +
-	"\fnamespace_id\x18\x05 \x01(\x04R\vnamespaceId\".\n" +
+	"\fnamespace_id\x18\x05 \x01(\x04R\vnamespaceId\x12%\n" +
+	"\x0eomits_previous\x18\x06 \x01(\bR\romitsPrevious\".\n" +
 	"\bKeyRange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"\xd3\x01\n" +

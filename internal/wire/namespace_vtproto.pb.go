@@ -86,6 +86,7 @@ func (m *NamespaceWatch) CloneVT() *NamespaceWatch {
 	r.FirstSequence = m.FirstSequence
 	r.AcceptsCompacted = m.AcceptsCompacted
 	r.NamespaceId = m.NamespaceId
+	r.OmitsPrevious = m.OmitsPrevious
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -596,6 +597,9 @@ func (this *NamespaceWatch) EqualVT(that *NamespaceWatch) bool {
 		return false
 	}
 	if this.NamespaceId != that.NamespaceId {
+		return false
+	}
+	if this.OmitsPrevious != that.OmitsPrevious {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1415,6 +1419,16 @@ func (m *NamespaceWatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsPrevious {
+		i--
+		if m.OmitsPrevious {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.NamespaceId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamespaceId))
@@ -2631,6 +2645,9 @@ func (m *NamespaceWatch) SizeVT() (n int) {
 	if m.NamespaceId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NamespaceId))
 	}
+	if m.OmitsPrevious {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3655,6 +3672,26 @@ func (m *NamespaceWatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsPrevious", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsPrevious = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7075,6 +7112,26 @@ func (m *NamespaceWatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsPrevious", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsPrevious = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
