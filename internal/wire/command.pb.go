@@ -39,11 +39,16 @@ type Command struct {
 	// revision_floor is the least revision of the command. Each later entry adds at least 1.
 	RevisionFloor uint64 `protobuf:"varint,11,opt,name=revision_floor,json=revisionFloor,proto3" json:"revision_floor,omitempty"`
 	// republishes gives every node and partition the command's revision, once the other elements have applied.
-	Republishes   bool          `protobuf:"varint,12,opt,name=republishes,proto3" json:"republishes,omitempty"`
-	Adoptions     []*Adoption   `protobuf:"bytes,20,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
-	ZoneChanges   []*ZoneChange `protobuf:"bytes,180,rep,name=zone_changes,json=zoneChanges,proto3" json:"zone_changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Republishes bool          `protobuf:"varint,12,opt,name=republishes,proto3" json:"republishes,omitempty"`
+	Adoptions   []*Adoption   `protobuf:"bytes,20,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
+	ZoneChanges []*ZoneChange `protobuf:"bytes,180,rep,name=zone_changes,json=zoneChanges,proto3" json:"zone_changes,omitempty"`
+	// The following need cluster version 5.
+	// raises_doubt makes the command's revision the doubt of the ControlSnapshot, and sets awaits_bootstrap. It applies first.
+	RaisesDoubt bool `protobuf:"varint,13,opt,name=raises_doubt,json=raisesDoubt,proto3" json:"raises_doubt,omitempty"`
+	// permits_placement clears awaits_bootstrap.
+	PermitsPlacement bool `protobuf:"varint,14,opt,name=permits_placement,json=permitsPlacement,proto3" json:"permits_placement,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -151,6 +156,20 @@ func (x *Command) GetZoneChanges() []*ZoneChange {
 		return x.ZoneChanges
 	}
 	return nil
+}
+
+func (x *Command) GetRaisesDoubt() bool {
+	if x != nil {
+		return x.RaisesDoubt
+	}
+	return false
+}
+
+func (x *Command) GetPermitsPlacement() bool {
+	if x != nil {
+		return x.PermitsPlacement
+	}
+	return false
 }
 
 // Adoption adds to the map what a node's copy shows: that partition exists, and that active was activated.
@@ -753,8 +772,12 @@ type ControlSnapshot struct {
 	RevisionOffset uint64 `protobuf:"varint,5,opt,name=revision_offset,json=revisionOffset,proto3" json:"revision_offset,omitempty"`
 	// history_digest is a hash of the commands with a revision_floor. Those are random, so it identifies this state's leaders.
 	HistoryDigest uint64 `protobuf:"fixed64,6,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// doubt is the last revision at which a leader could not prove that it had every committed command, or 0.
+	Doubt uint64 `protobuf:"varint,7,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// awaits_bootstrap prevents the first placement, which the lost commands can have included.
+	AwaitsBootstrap bool `protobuf:"varint,8,opt,name=awaits_bootstrap,json=awaitsBootstrap,proto3" json:"awaits_bootstrap,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControlSnapshot) Reset() {
@@ -827,6 +850,20 @@ func (x *ControlSnapshot) GetHistoryDigest() uint64 {
 		return x.HistoryDigest
 	}
 	return 0
+}
+
+func (x *ControlSnapshot) GetDoubt() uint64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
+func (x *ControlSnapshot) GetAwaitsBootstrap() bool {
+	if x != nil {
+		return x.AwaitsBootstrap
+	}
+	return false
 }
 
 type NodeRecord struct {
@@ -1057,7 +1094,7 @@ var File_internal_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1binternal/wire/restore.proto\"\xfa\x04\n" +
+	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1binternal/wire/restore.proto\"\xca\x05\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.epochkv.wire.RegistrationR\rregistrations\x12;\n" +
@@ -1070,7 +1107,9 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\x0erevision_floor\x18\v \x01(\x04R\rrevisionFloor\x12 \n" +
 	"\vrepublishes\x18\f \x01(\bR\vrepublishes\x124\n" +
 	"\tadoptions\x18\x14 \x03(\v2\x16.epochkv.wire.AdoptionR\tadoptions\x12<\n" +
-	"\fzone_changes\x18\xb4\x01 \x03(\v2\x18.epochkv.wire.ZoneChangeR\vzoneChangesJ\x05\bn\x10\xb4\x01\"z\n" +
+	"\fzone_changes\x18\xb4\x01 \x03(\v2\x18.epochkv.wire.ZoneChangeR\vzoneChanges\x12!\n" +
+	"\fraises_doubt\x18\r \x01(\bR\vraisesDoubt\x12+\n" +
+	"\x11permits_placement\x18\x0e \x01(\bR\x10permitsPlacementJ\x05\bn\x10\xb4\x01\"z\n" +
 	"\bAdoption\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12/\n" +
 	"\x06active\x18\x02 \x01(\v2\x17.epochkv.wire.EpochInfoR\x06active\x12\x1f\n" +
@@ -1124,7 +1163,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\rR\x05owner\x12\x19\n" +
 	"\bis_split\x18\x04 \x01(\bR\aisSplit\x12!\n" +
 	"\fis_requested\x18\x05 \x01(\bR\visRequested\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xb4\x02\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xf5\x02\n" +
 	"\x0fControlSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.epochkv.wire.NodeRecordR\x05nodes\x12=\n" +
@@ -1133,7 +1172,9 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"partitions\x124\n" +
 	"\arestore\x18\x04 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12'\n" +
 	"\x0frevision_offset\x18\x05 \x01(\x04R\x0erevisionOffset\x12%\n" +
-	"\x0ehistory_digest\x18\x06 \x01(\x06R\rhistoryDigestJ\x05\bn\x10\xc8\x01\"\xe6\x02\n" +
+	"\x0ehistory_digest\x18\x06 \x01(\x06R\rhistoryDigest\x12\x14\n" +
+	"\x05doubt\x18\a \x01(\x04R\x05doubt\x12)\n" +
+	"\x10awaits_bootstrap\x18\b \x01(\bR\x0fawaitsBootstrapJ\x05\bn\x10\xc8\x01\"\xe6\x02\n" +
 	"\n" +
 	"NodeRecord\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.epochkv.wire.NodeInfoR\x04info\x12\x12\n" +

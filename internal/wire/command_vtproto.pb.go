@@ -31,6 +31,8 @@ func (m *Command) CloneVT() *Command {
 	r.Restore = m.Restore.CloneVT()
 	r.RevisionFloor = m.RevisionFloor
 	r.Republishes = m.Republishes
+	r.RaisesDoubt = m.RaisesDoubt
+	r.PermitsPlacement = m.PermitsPlacement
 	if rhs := m.Registrations; rhs != nil {
 		tmpContainer := make([]*Registration, len(rhs))
 		for k, v := range rhs {
@@ -248,6 +250,8 @@ func (m *ControlSnapshot) CloneVT() *ControlSnapshot {
 	r.Restore = m.Restore.CloneVT()
 	r.RevisionOffset = m.RevisionOffset
 	r.HistoryDigest = m.HistoryDigest
+	r.Doubt = m.Doubt
+	r.AwaitsBootstrap = m.AwaitsBootstrap
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -424,6 +428,12 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.Republishes != that.Republishes {
+		return false
+	}
+	if this.RaisesDoubt != that.RaisesDoubt {
+		return false
+	}
+	if this.PermitsPlacement != that.PermitsPlacement {
 		return false
 	}
 	if len(this.Adoptions) != len(that.Adoptions) {
@@ -757,6 +767,12 @@ func (this *ControlSnapshot) EqualVT(that *ControlSnapshot) bool {
 	if this.HistoryDigest != that.HistoryDigest {
 		return false
 	}
+	if this.Doubt != that.Doubt {
+		return false
+	}
+	if this.AwaitsBootstrap != that.AwaitsBootstrap {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -936,6 +952,26 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.PermitsPlacement {
+		i--
+		if m.PermitsPlacement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.RaisesDoubt {
+		i--
+		if m.RaisesDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Republishes {
 		i--
@@ -1601,6 +1637,21 @@ func (m *ControlSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsBootstrap {
+		i--
+		if m.AwaitsBootstrap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Doubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubt))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HistoryDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryDigest))
@@ -1940,6 +1991,12 @@ func (m *Command) SizeVT() (n int) {
 	if m.Republishes {
 		n += 2
 	}
+	if m.RaisesDoubt {
+		n += 2
+	}
+	if m.PermitsPlacement {
+		n += 2
+	}
 	if len(m.Adoptions) > 0 {
 		for _, e := range m.Adoptions {
 			l = e.SizeVT()
@@ -2187,6 +2244,12 @@ func (m *ControlSnapshot) SizeVT() (n int) {
 	}
 	if m.HistoryDigest != 0 {
 		n += 9
+	}
+	if m.Doubt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubt))
+	}
+	if m.AwaitsBootstrap {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2580,6 +2643,46 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Republishes = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisesDoubt = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermitsPlacement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PermitsPlacement = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Adoptions", wireType)
@@ -4169,6 +4272,45 @@ func (m *ControlSnapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsBootstrap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsBootstrap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5170,6 +5312,46 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Republishes = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisesDoubt = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermitsPlacement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PermitsPlacement = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Adoptions", wireType)
@@ -6779,6 +6961,45 @@ func (m *ControlSnapshot) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsBootstrap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsBootstrap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

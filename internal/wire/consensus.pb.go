@@ -395,7 +395,9 @@ type ConsensusMessage struct {
 	AppliedIndex  uint64 `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	HistoryDigest uint64 `protobuf:"fixed64,12,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
 	// zone is the sender's --zone, and is only for GroupMemberStatus.
-	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
+	// proven_doubt is that of the sender's ControllerState. It accompanies a vote, and a message of a leader that serves.
+	ProvenDoubt   *uint64 `protobuf:"varint,13,opt,name=proven_doubt,json=provenDoubt,proto3,oneof" json:"proven_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +514,13 @@ func (x *ConsensusMessage) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *ConsensusMessage) GetProvenDoubt() uint64 {
+	if x != nil && x.ProvenDoubt != nil {
+		return *x.ProvenDoubt
+	}
+	return 0
 }
 
 // MemberGeneration counts the starts of a member that no marker vouched for.
@@ -685,8 +694,10 @@ type ProbeReply struct {
 	// has_lost_data is as in ControllerState.
 	HasLostData bool `protobuf:"varint,10,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
 	// relayed_from, if not 0, is the Raft ID of the member whose reply the sender passes on.
-	RelayedFrom   uint64 `protobuf:"varint,11,opt,name=relayed_from,json=relayedFrom,proto3" json:"relayed_from,omitempty"`
-	HasLeader     bool   `protobuf:"varint,12,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	RelayedFrom uint64 `protobuf:"varint,11,opt,name=relayed_from,json=relayedFrom,proto3" json:"relayed_from,omitempty"`
+	HasLeader   bool   `protobuf:"varint,12,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	// proven_doubt is that of the sender's ControllerState, if it takes part in Raft and has reached its floor.
+	ProvenDoubt   *uint64 `protobuf:"varint,13,opt,name=proven_doubt,json=provenDoubt,proto3,oneof" json:"proven_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +816,13 @@ func (x *ProbeReply) GetHasLeader() bool {
 	return false
 }
 
+func (x *ProbeReply) GetProvenDoubt() uint64 {
+	if x != nil && x.ProvenDoubt != nil {
+		return *x.ProvenDoubt
+	}
+	return 0
+}
+
 // ControllerState is a member's durable state apart from its entries. Every log record holds all of it.
 type ControllerState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -828,7 +846,9 @@ type ControllerState struct {
 	// generations has this directory's own, and the highest known of each other member.
 	Generations []*MemberGeneration `protobuf:"bytes,12,rep,name=generations,proto3" json:"generations,omitempty"`
 	// has_lost_data is set from a start with an empty or damaged directory until the log has reached its floor.
-	HasLostData   bool `protobuf:"varint,13,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
+	HasLostData bool `protobuf:"varint,13,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
+	// proven_doubt is set if the log, or else the floor, covers every commit since that doubt in which the member has had a part.
+	ProvenDoubt   *uint64 `protobuf:"varint,15,opt,name=proven_doubt,json=provenDoubt,proto3,oneof" json:"proven_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +972,13 @@ func (x *ControllerState) GetHasLostData() bool {
 		return x.HasLostData
 	}
 	return false
+}
+
+func (x *ControllerState) GetProvenDoubt() uint64 {
+	if x != nil && x.ProvenDoubt != nil {
+		return *x.ProvenDoubt
+	}
+	return 0
 }
 
 // ShutdownRecord follows every vote and acknowledgement in the log. While it is set, the member gives no further one.
@@ -1242,7 +1269,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"Membership\x12/\n" +
 	"\agenesis\x18\x01 \x01(\v2\x15.epochkv.wire.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xf6\x03\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xaf\x04\n" +
 	"\x10ConsensusMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
@@ -1257,7 +1284,9 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	" \x01(\bR\risDiskStalled\x12#\n" +
 	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x12%\n" +
 	"\x0ehistory_digest\x18\f \x01(\x06R\rhistoryDigest\x12\x13\n" +
-	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneJ\x04\b\t\x10\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12&\n" +
+	"\fproven_doubt\x18\r \x01(\x04H\x00R\vprovenDoubt\x88\x01\x01B\x0f\n" +
+	"\r_proven_doubtJ\x04\b\t\x10\n" +
 	"\"B\n" +
 	"\x10MemberGeneration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
@@ -1273,7 +1302,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"shutdownId\x12#\n" +
 	"\rwitness_token\x18\x05 \x01(\x06R\fwitnessToken\x12'\n" +
 	"\x0fclaims_shutdown\x18\x06 \x01(\bR\x0eclaimsShutdown\x12%\n" +
-	"\x0erequests_relay\x18\a \x01(\bR\rrequestsRelay\"\xce\x03\n" +
+	"\x0erequests_relay\x18\a \x01(\bR\rrequestsRelay\"\x87\x04\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x128\n" +
@@ -1292,7 +1321,9 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	" \x01(\bR\vhasLostData\x12!\n" +
 	"\frelayed_from\x18\v \x01(\x04R\vrelayedFrom\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\f \x01(\bR\thasLeader\"\x93\x04\n" +
+	"has_leader\x18\f \x01(\bR\thasLeader\x12&\n" +
+	"\fproven_doubt\x18\r \x01(\x04H\x00R\vprovenDoubt\x88\x01\x01B\x0f\n" +
+	"\r_proven_doubt\"\xcc\x04\n" +
 	"\x0fControllerState\x128\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x18.epochkv.wire.MembershipR\n" +
@@ -1309,7 +1340,9 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	" \x03(\x04R\alostIds\x128\n" +
 	"\bshutdown\x18\v \x01(\v2\x1c.epochkv.wire.ShutdownRecordR\bshutdown\x12@\n" +
 	"\vgenerations\x18\f \x03(\v2\x1e.epochkv.wire.MemberGenerationR\vgenerations\x12\"\n" +
-	"\rhas_lost_data\x18\r \x01(\bR\vhasLostDataJ\x04\b\x0e\x10\x0f\"?\n" +
+	"\rhas_lost_data\x18\r \x01(\bR\vhasLostData\x12&\n" +
+	"\fproven_doubt\x18\x0f \x01(\x04H\x00R\vprovenDoubt\x88\x01\x01B\x0f\n" +
+	"\r_proven_doubtJ\x04\b\x0e\x10\x0f\"?\n" +
 	"\x0eShutdownRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1394,6 +1427,9 @@ func file_internal_wire_consensus_proto_init() {
 	if File_internal_wire_consensus_proto != nil {
 		return
 	}
+	file_internal_wire_consensus_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_wire_consensus_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_wire_consensus_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -158,6 +158,10 @@ func (m *ConsensusMessage) CloneVT() *ConsensusMessage {
 		copy(tmpContainer, rhs)
 		r.LostIds = tmpContainer
 	}
+	if rhs := m.ProvenDoubt; rhs != nil {
+		tmpVal := *rhs
+		r.ProvenDoubt = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -237,6 +241,10 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 		copy(tmpContainer, rhs)
 		r.LostIds = tmpContainer
 	}
+	if rhs := m.ProvenDoubt; rhs != nil {
+		tmpVal := *rhs
+		r.ProvenDoubt = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -275,6 +283,10 @@ func (m *ControllerState) CloneVT() *ControllerState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Generations = tmpContainer
+	}
+	if rhs := m.ProvenDoubt; rhs != nil {
+		tmpVal := *rhs
+		r.ProvenDoubt = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -585,6 +597,9 @@ func (this *ConsensusMessage) EqualVT(that *ConsensusMessage) bool {
 	if this.HistoryDigest != that.HistoryDigest {
 		return false
 	}
+	if p, q := this.ProvenDoubt, that.ProvenDoubt; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.Zone != that.Zone {
 		return false
 	}
@@ -719,6 +734,9 @@ func (this *ProbeReply) EqualVT(that *ProbeReply) bool {
 	if this.HasLeader != that.HasLeader {
 		return false
 	}
+	if p, q := this.ProvenDoubt, that.ProvenDoubt; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -792,6 +810,9 @@ func (this *ControllerState) EqualVT(that *ControllerState) bool {
 		}
 	}
 	if this.HasLostData != that.HasLostData {
+		return false
+	}
+	if p, q := this.ProvenDoubt, that.ProvenDoubt; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1250,6 +1271,11 @@ func (m *ConsensusMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.ProvenDoubt != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ProvenDoubt))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.HistoryDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryDigest))
@@ -1512,6 +1538,11 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProvenDoubt != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ProvenDoubt))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.HasLeader {
 		i--
 		if m.HasLeader {
@@ -1654,6 +1685,11 @@ func (m *ControllerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProvenDoubt != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ProvenDoubt))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.HasLostData {
 		i--
@@ -2172,6 +2208,9 @@ func (m *ConsensusMessage) SizeVT() (n int) {
 	if m.HistoryDigest != 0 {
 		n += 9
 	}
+	if m.ProvenDoubt != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ProvenDoubt))
+	}
 	l = len(m.Zone)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2279,6 +2318,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	if m.HasLeader {
 		n += 2
 	}
+	if m.ProvenDoubt != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ProvenDoubt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2337,6 +2379,9 @@ func (m *ControllerState) SizeVT() (n int) {
 	}
 	if m.HasLostData {
 		n += 2
+	}
+	if m.ProvenDoubt != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ProvenDoubt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3529,6 +3574,26 @@ func (m *ConsensusMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenDoubt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProvenDoubt = &v
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
@@ -4187,6 +4252,26 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLeader = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenDoubt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProvenDoubt = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4601,6 +4686,26 @@ func (m *ControllerState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostData = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenDoubt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProvenDoubt = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6291,6 +6396,26 @@ func (m *ConsensusMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenDoubt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProvenDoubt = &v
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
@@ -6953,6 +7078,26 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLeader = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenDoubt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProvenDoubt = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7367,6 +7512,26 @@ func (m *ControllerState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLostData = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenDoubt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProvenDoubt = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -219,8 +219,10 @@ type MapUpdate struct {
 	ClusterKeys []*ClusterKey `protobuf:"bytes,130,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
 	// ownership_limits comes in the answer to a report, if the node has any.
 	OwnershipLimits *OwnershipLimits `protobuf:"bytes,14,opt,name=ownership_limits,json=ownershipLimits,proto3" json:"ownership_limits,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// doubt_change is set if the node's last report had another doubt than the leader.
+	DoubtChange   *DoubtChange `protobuf:"bytes,15,opt,name=doubt_change,json=doubtChange,proto3" json:"doubt_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapUpdate) Reset() {
@@ -351,6 +353,66 @@ func (x *MapUpdate) GetOwnershipLimits() *OwnershipLimits {
 	return nil
 }
 
+func (x *MapUpdate) GetDoubtChange() *DoubtChange {
+	if x != nil {
+		return x.DoubtChange
+	}
+	return nil
+}
+
+// DoubtChange applies only to a node that still has reported_doubt, so a delayed one cannot restore a lost doubt.
+type DoubtChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReportedDoubt uint64                 `protobuf:"varint,1,opt,name=reported_doubt,json=reportedDoubt,proto3" json:"reported_doubt,omitempty"`
+	Doubt         uint64                 `protobuf:"varint,2,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoubtChange) Reset() {
+	*x = DoubtChange{}
+	mi := &file_internal_wire_map_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoubtChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoubtChange) ProtoMessage() {}
+
+func (x *DoubtChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_map_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoubtChange.ProtoReflect.Descriptor instead.
+func (*DoubtChange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DoubtChange) GetReportedDoubt() uint64 {
+	if x != nil {
+		return x.ReportedDoubt
+	}
+	return 0
+}
+
+func (x *DoubtChange) GetDoubt() uint64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
 // OwnershipLimits is the leader's judgment of a node's speed. The node repeats it in its reports, for the next leader.
 type OwnershipLimits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -365,7 +427,7 @@ type OwnershipLimits struct {
 
 func (x *OwnershipLimits) Reset() {
 	*x = OwnershipLimits{}
-	mi := &file_internal_wire_map_proto_msgTypes[4]
+	mi := &file_internal_wire_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +439,7 @@ func (x *OwnershipLimits) String() string {
 func (*OwnershipLimits) ProtoMessage() {}
 
 func (x *OwnershipLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[4]
+	mi := &file_internal_wire_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +452,7 @@ func (x *OwnershipLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnershipLimits.ProtoReflect.Descriptor instead.
 func (*OwnershipLimits) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OwnershipLimits) GetProbationMs() uint64 {
@@ -441,7 +503,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_internal_wire_map_proto_msgTypes[5]
+	mi := &file_internal_wire_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +515,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[5]
+	mi := &file_internal_wire_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +528,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeInfo) GetNode() uint32 {
@@ -582,7 +644,7 @@ type PartitionInfo struct {
 
 func (x *PartitionInfo) Reset() {
 	*x = PartitionInfo{}
-	mi := &file_internal_wire_map_proto_msgTypes[6]
+	mi := &file_internal_wire_map_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +656,7 @@ func (x *PartitionInfo) String() string {
 func (*PartitionInfo) ProtoMessage() {}
 
 func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[6]
+	mi := &file_internal_wire_map_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +669,7 @@ func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionInfo.ProtoReflect.Descriptor instead.
 func (*PartitionInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartitionInfo) GetPartition() uint64 {
@@ -679,7 +741,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_internal_wire_map_proto_msgTypes[7]
+	mi := &file_internal_wire_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +753,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[7]
+	mi := &file_internal_wire_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +766,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Exclusion) GetMember() uint32 {
@@ -737,15 +799,19 @@ type EpochInfo struct {
 	// known_version accompanies accepts_loss. If version_floor is 0, as under a controller of release 0.3.0, the version jumps from it.
 	KnownVersion uint64 `protobuf:"varint,8,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	// version_floor and lease_delay_ms accompany accepts_loss, from cluster version 4 on. The epoch's first entry applies them.
-	VersionFloor  uint64 `protobuf:"varint,15,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`
-	LeaseDelayMs  uint64 `protobuf:"varint,16,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
+	VersionFloor uint64 `protobuf:"varint,15,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`
+	LeaseDelayMs uint64 `protobuf:"varint,16,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
+	// doubt is that of the ControlSnapshot when the epoch began. A partition is in doubt while its active epoch has another.
+	Doubt uint64 `protobuf:"varint,17,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// placement is the revision of the first placement from which the epoch descends, or 0 if that preceded cluster version 5.
+	Placement     uint64 `protobuf:"varint,18,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EpochInfo) Reset() {
 	*x = EpochInfo{}
-	mi := &file_internal_wire_map_proto_msgTypes[8]
+	mi := &file_internal_wire_map_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +823,7 @@ func (x *EpochInfo) String() string {
 func (*EpochInfo) ProtoMessage() {}
 
 func (x *EpochInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[8]
+	mi := &file_internal_wire_map_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +836,7 @@ func (x *EpochInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochInfo.ProtoReflect.Descriptor instead.
 func (*EpochInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EpochInfo) GetNumber() uint64 {
@@ -843,6 +909,20 @@ func (x *EpochInfo) GetLeaseDelayMs() uint64 {
 	return 0
 }
 
+func (x *EpochInfo) GetDoubt() uint64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
+func (x *EpochInfo) GetPlacement() uint64 {
+	if x != nil {
+		return x.Placement
+	}
+	return 0
+}
+
 // EpochRecords is what one node has stored about the epochs of a partition. It outlives the node's copy.
 type EpochRecords struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -858,7 +938,7 @@ type EpochRecords struct {
 
 func (x *EpochRecords) Reset() {
 	*x = EpochRecords{}
-	mi := &file_internal_wire_map_proto_msgTypes[9]
+	mi := &file_internal_wire_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +950,7 @@ func (x *EpochRecords) String() string {
 func (*EpochRecords) ProtoMessage() {}
 
 func (x *EpochRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_map_proto_msgTypes[9]
+	mi := &file_internal_wire_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +963,7 @@ func (x *EpochRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRecords.ProtoReflect.Descriptor instead.
 func (*EpochRecords) Descriptor() ([]byte, []int) {
-	return file_internal_wire_map_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EpochRecords) GetActive() *EpochInfo {
@@ -925,7 +1005,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"partitions\x18\x01 \x03(\v2\x1b.epochkv.wire.PartitionInfoR\n" +
 	"partitions\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.epochkv.wire.NodeInfoR\x05nodes\x12*\n" +
-	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xa5\x05\n" +
+	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xe3\x05\n" +
 	"\tMapUpdate\x12#\n" +
 	"\rfrom_revision\x18\x01 \x01(\x04R\ffromRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -943,7 +1023,11 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\trecipient\x18\v \x01(\rR\trecipient\x12.\n" +
 	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbe\x12<\n" +
 	"\fcluster_keys\x18\x82\x01 \x03(\v2\x18.epochkv.wire.ClusterKeyR\vclusterKeys\x12H\n" +
-	"\x10ownership_limits\x18\x0e \x01(\v2\x1d.epochkv.wire.OwnershipLimitsR\x0fownershipLimitsJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xc8\x01J\x04\b\f\x10\r\"\x81\x01\n" +
+	"\x10ownership_limits\x18\x0e \x01(\v2\x1d.epochkv.wire.OwnershipLimitsR\x0fownershipLimits\x12<\n" +
+	"\fdoubt_change\x18\x0f \x01(\v2\x19.epochkv.wire.DoubtChangeR\vdoubtChangeJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xc8\x01J\x04\b\f\x10\r\"J\n" +
+	"\vDoubtChange\x12%\n" +
+	"\x0ereported_doubt\x18\x01 \x01(\x04R\rreportedDoubt\x12\x14\n" +
+	"\x05doubt\x18\x02 \x01(\x04R\x05doubt\"\x81\x01\n" +
 	"\x0fOwnershipLimits\x12!\n" +
 	"\fprobation_ms\x18\x01 \x01(\x04R\vprobationMs\x12#\n" +
 	"\rrelapse_count\x18\x02 \x01(\rR\frelapseCount\x12&\n" +
@@ -979,7 +1063,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\texclusion\x18\b \x01(\v2\x17.epochkv.wire.ExclusionR\texclusion\"F\n" +
 	"\tExclusion\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12!\n" +
-	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\xd3\x02\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\x87\x03\n" +
 	"\tEpochInfo\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12+\n" +
@@ -991,7 +1075,9 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\faccepts_loss\x18\a \x01(\bR\vacceptsLoss\x12#\n" +
 	"\rknown_version\x18\b \x01(\x04R\fknownVersion\x12#\n" +
 	"\rversion_floor\x18\x0f \x01(\x04R\fversionFloor\x12$\n" +
-	"\x0elease_delay_ms\x18\x10 \x01(\x04R\fleaseDelayMsJ\x04\b\t\x10\n" +
+	"\x0elease_delay_ms\x18\x10 \x01(\x04R\fleaseDelayMs\x12\x14\n" +
+	"\x05doubt\x18\x11 \x01(\x04R\x05doubt\x12\x1c\n" +
+	"\tplacement\x18\x12 \x01(\x04R\tplacementJ\x04\b\t\x10\n" +
 	"\"\x93\x01\n" +
 	"\fEpochRecords\x12/\n" +
 	"\x06active\x18\x01 \x01(\v2\x17.epochkv.wire.EpochInfoR\x06active\x121\n" +
@@ -1011,39 +1097,41 @@ func file_internal_wire_map_proto_rawDescGZIP() []byte {
 	return file_internal_wire_map_proto_rawDescData
 }
 
-var file_internal_wire_map_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_map_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_map_proto_goTypes = []any{
 	(*RouteQuery)(nil),      // 0: epochkv.wire.RouteQuery
 	(*PeerRouteQuery)(nil),  // 1: epochkv.wire.PeerRouteQuery
 	(*PeerRoute)(nil),       // 2: epochkv.wire.PeerRoute
 	(*MapUpdate)(nil),       // 3: epochkv.wire.MapUpdate
-	(*OwnershipLimits)(nil), // 4: epochkv.wire.OwnershipLimits
-	(*NodeInfo)(nil),        // 5: epochkv.wire.NodeInfo
-	(*PartitionInfo)(nil),   // 6: epochkv.wire.PartitionInfo
-	(*Exclusion)(nil),       // 7: epochkv.wire.Exclusion
-	(*EpochInfo)(nil),       // 8: epochkv.wire.EpochInfo
-	(*EpochRecords)(nil),    // 9: epochkv.wire.EpochRecords
-	(*RestoreState)(nil),    // 10: epochkv.wire.RestoreState
-	(*ClusterKey)(nil),      // 11: epochkv.wire.ClusterKey
+	(*DoubtChange)(nil),     // 4: epochkv.wire.DoubtChange
+	(*OwnershipLimits)(nil), // 5: epochkv.wire.OwnershipLimits
+	(*NodeInfo)(nil),        // 6: epochkv.wire.NodeInfo
+	(*PartitionInfo)(nil),   // 7: epochkv.wire.PartitionInfo
+	(*Exclusion)(nil),       // 8: epochkv.wire.Exclusion
+	(*EpochInfo)(nil),       // 9: epochkv.wire.EpochInfo
+	(*EpochRecords)(nil),    // 10: epochkv.wire.EpochRecords
+	(*RestoreState)(nil),    // 11: epochkv.wire.RestoreState
+	(*ClusterKey)(nil),      // 12: epochkv.wire.ClusterKey
 }
 var file_internal_wire_map_proto_depIdxs = []int32{
-	6,  // 0: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
-	5,  // 1: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
-	6,  // 2: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
-	5,  // 3: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
-	10, // 4: epochkv.wire.MapUpdate.restore:type_name -> epochkv.wire.RestoreState
-	11, // 5: epochkv.wire.MapUpdate.cluster_keys:type_name -> epochkv.wire.ClusterKey
-	4,  // 6: epochkv.wire.MapUpdate.ownership_limits:type_name -> epochkv.wire.OwnershipLimits
-	8,  // 7: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
-	8,  // 8: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
-	7,  // 9: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
-	8,  // 10: epochkv.wire.EpochRecords.active:type_name -> epochkv.wire.EpochInfo
-	8,  // 11: epochkv.wire.EpochRecords.pending:type_name -> epochkv.wire.EpochInfo
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 0: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
+	6,  // 1: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
+	7,  // 2: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
+	6,  // 3: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
+	11, // 4: epochkv.wire.MapUpdate.restore:type_name -> epochkv.wire.RestoreState
+	12, // 5: epochkv.wire.MapUpdate.cluster_keys:type_name -> epochkv.wire.ClusterKey
+	5,  // 6: epochkv.wire.MapUpdate.ownership_limits:type_name -> epochkv.wire.OwnershipLimits
+	4,  // 7: epochkv.wire.MapUpdate.doubt_change:type_name -> epochkv.wire.DoubtChange
+	9,  // 8: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
+	9,  // 9: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
+	8,  // 10: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
+	9,  // 11: epochkv.wire.EpochRecords.active:type_name -> epochkv.wire.EpochInfo
+	9,  // 12: epochkv.wire.EpochRecords.pending:type_name -> epochkv.wire.EpochInfo
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_map_proto_init() }
@@ -1059,7 +1147,7 @@ func file_internal_wire_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_map_proto_rawDesc), len(file_internal_wire_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

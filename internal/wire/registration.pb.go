@@ -165,7 +165,9 @@ type RegisterReply struct {
 	// cluster_version is 0 from releases up to 0.3.0, which send it only in the MapUpdate that follows.
 	ClusterVersion uint32 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// departures are those in the node's NodeRecord. It stores them before it answers any peer.
-	Departures    []*Departure `protobuf:"bytes,10,rep,name=departures,proto3" json:"departures,omitempty"`
+	Departures []*Departure `protobuf:"bytes,10,rep,name=departures,proto3" json:"departures,omitempty"`
+	// doubt is as in ControlSnapshot.
+	Doubt         uint64 `protobuf:"varint,11,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *RegisterReply) GetDepartures() []*Departure {
 		return x.Departures
 	}
 	return nil
+}
+
+func (x *RegisterReply) GetDoubt() uint64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
 }
 
 // Departure is the activation that ended a node's membership of a partition, which may since have been split.
@@ -482,7 +491,7 @@ const file_internal_wire_registration_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x12-\n" +
 	"\x12logged_incarnation\x18\b \x01(\x04R\x11loggedIncarnation\x12.\n" +
 	"\x06stored\x18\t \x01(\v2\x16.epochkv.wire.NodeInfoR\x06stored\x12\x13\n" +
-	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneJ\x05\bn\x10\xb4\x01\"\xf9\x02\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneJ\x05\bn\x10\xb4\x01\"\x8f\x03\n" +
 	"\rRegisterReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
@@ -497,7 +506,8 @@ const file_internal_wire_registration_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\n" +
 	" \x03(\v2\x17.epochkv.wire.DepartureR\n" +
-	"departures\"\x81\x01\n" +
+	"departures\x12\x14\n" +
+	"\x05doubt\x18\v \x01(\x04R\x05doubt\"\x81\x01\n" +
 	"\tDeparture\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x125\n" +
 	"\tsuccessor\x18\x02 \x01(\v2\x17.epochkv.wire.EpochInfoR\tsuccessor\x12\x1f\n" +

@@ -61,6 +61,7 @@ func (m *RegisterReply) CloneVT() *RegisterReply {
 	r.Challenge = m.Challenge
 	r.Restore = m.Restore.CloneVT()
 	r.ClusterVersion = m.ClusterVersion
+	r.Doubt = m.Doubt
 	if rhs := m.Departures; rhs != nil {
 		tmpContainer := make([]*Departure, len(rhs))
 		for k, v := range rhs {
@@ -238,6 +239,9 @@ func (this *RegisterReply) EqualVT(that *RegisterReply) bool {
 				return false
 			}
 		}
+	}
+	if this.Doubt != that.Doubt {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -471,6 +475,11 @@ func (m *RegisterReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Doubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubt))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.Departures) > 0 {
 		for iNdEx := len(m.Departures) - 1; iNdEx >= 0; iNdEx-- {
@@ -797,6 +806,9 @@ func (m *RegisterReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Doubt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1436,6 +1448,25 @@ func (m *RegisterReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2444,6 +2475,25 @@ func (m *RegisterReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

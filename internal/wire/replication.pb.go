@@ -93,7 +93,9 @@ type Append struct {
 	HashIndex uint64 `protobuf:"varint,9,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	StateHash uint64 `protobuf:"fixed64,10,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// checksum covers the other fields of a message. It is 0 in the log.
-	Checksum      uint32 `protobuf:"fixed32,11,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint32 `protobuf:"fixed32,11,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// doubt is that of the epoch. It is omitted once the receiver's incarnation has replied as a current copy.
+	Doubt         uint64 `protobuf:"varint,12,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *Append) GetStateHash() uint64 {
 func (x *Append) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Append) GetDoubt() uint64 {
+	if x != nil {
+		return x.Doubt
 	}
 	return 0
 }
@@ -644,7 +653,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x1finternal/wire/replication.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\"6\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xec\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x82\x03\n" +
 	"\x06Append\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -659,7 +668,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\n" +
 	" \x01(\x06R\tstateHash\x12\x1a\n" +
-	"\bchecksum\x18\v \x01(\aR\bchecksum\"\xd1\x02\n" +
+	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x14\n" +
+	"\x05doubt\x18\f \x01(\x04R\x05doubt\"\xd1\x02\n" +
 	"\vAppendReply\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

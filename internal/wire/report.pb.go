@@ -142,8 +142,12 @@ type Report struct {
 	WriteLatencyMs uint32 `protobuf:"varint,184,opt,name=write_latency_ms,json=writeLatencyMs,proto3" json:"write_latency_ms,omitempty"`
 	// ownership_limits is that of the last answer to a report.
 	OwnershipLimits *OwnershipLimits `protobuf:"bytes,185,opt,name=ownership_limits,json=ownershipLimits,proto3" json:"ownership_limits,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// doubt is that of the RegisterReply, or of the last DoubtChange that has applied.
+	Doubt uint64 `protobuf:"varint,29,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// placement is that of the epochs that the node has stored, if any.
+	Placement     *uint64 `protobuf:"varint,30,opt,name=placement,proto3,oneof" json:"placement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -398,6 +402,20 @@ func (x *Report) GetOwnershipLimits() *OwnershipLimits {
 		return x.OwnershipLimits
 	}
 	return nil
+}
+
+func (x *Report) GetDoubt() uint64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
+func (x *Report) GetPlacement() uint64 {
+	if x != nil && x.Placement != nil {
+		return *x.Placement
+	}
+	return 0
 }
 
 // QuotaReport holds a node's quotas, where 0 stands for none, and what counts toward them.
@@ -904,7 +922,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xc5\v\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\x8c\f\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -943,10 +961,14 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x06quotas\x18\xb6\x01 \x01(\v2\x19.epochkv.wire.QuotaReportR\x06quotas\x12'\n" +
 	"\fcpu_permille\x18\xb7\x01 \x01(\rH\x02R\vcpuPermille\x88\x01\x01\x12)\n" +
 	"\x10write_latency_ms\x18\xb8\x01 \x01(\rR\x0ewriteLatencyMs\x12I\n" +
-	"\x10ownership_limits\x18\xb9\x01 \x01(\v2\x1d.epochkv.wire.OwnershipLimitsR\x0fownershipLimitsB\x12\n" +
+	"\x10ownership_limits\x18\xb9\x01 \x01(\v2\x1d.epochkv.wire.OwnershipLimitsR\x0fownershipLimits\x12\x14\n" +
+	"\x05doubt\x18\x1d \x01(\x04R\x05doubt\x12!\n" +
+	"\tplacement\x18\x1e \x01(\x04H\x03R\tplacement\x88\x01\x01B\x12\n" +
 	"\x10_probed_revisionB\x0f\n" +
 	"\r_wall_time_usB\x0f\n" +
-	"\r_cpu_permilleJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xb4\x01J\x04\b\x12\x10\x13\"\xa3\x01\n" +
+	"\r_cpu_permilleB\f\n" +
+	"\n" +
+	"_placementJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xb4\x01J\x04\b\x12\x10\x13\"\xa3\x01\n" +
 	"\vQuotaReport\x12!\n" +
 	"\fmemory_bytes\x18\x01 \x01(\x04R\vmemoryBytes\x12*\n" +
 	"\x11used_memory_bytes\x18\x02 \x01(\x04R\x0fusedMemoryBytes\x12\x1d\n" +
