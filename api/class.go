@@ -24,13 +24,18 @@ func deriveClass(operation Operation, valueBytes int, requested RequestClass) Re
 	return max(class, min(requested, RequestClass_REQUEST_CLASS_BACKGROUND))
 }
 
+// IsQuery is true for ROUTES and PROBE, which have the class of renewals because a renewal can depend on them.
+// They wait in a queue of their own.
+func (x Operation) IsQuery() bool {
+	return x == Operation_OPERATION_ROUTES || x == Operation_OPERATION_PROBE
+}
+
 // RequestSummary holds what a scheduler needs of a request that it does not decode.
 type RequestSummary struct {
 	Scope               uint64
 	TimeoutMs, QueuedMs uint32
 	Class               RequestClass
-	// IsQuery is set for ROUTES and PROBE, which have the class of renewals because a renewal can depend on them.
-	IsQuery bool
+	IsQuery             bool
 }
 
 // SummarizeRequest reads an encoded Request, up to its first invalid field. It allocates nothing.
@@ -69,7 +74,7 @@ func SummarizeRequest(payload []byte) (summary RequestSummary) {
 		}
 	}
 	summary.Class = deriveClass(Operation(operation), int(valueBytes), RequestClass(requested))
-	summary.IsQuery = Operation(operation) == Operation_OPERATION_ROUTES || Operation(operation) == Operation_OPERATION_PROBE
+	summary.IsQuery = Operation(operation).IsQuery()
 	return summary
 }
 

@@ -101,3 +101,19 @@ func TestRelayReportsNoDelayForARequestThatItsOwnerDoesNotHave(t *testing.T) {
 		}
 	}
 }
+
+func TestPingReportsTheQueueDelayOfRenewalsButNotOfQueries(t *testing.T) {
+	for operation, isReported := range map[api.Operation]bool{
+		api.Operation_OPERATION_LEASE_RENEW: true, api.Operation_OPERATION_PROBE: false, api.Operation_OPERATION_ROUTES: false,
+	} {
+		f := newRelayFixture(t)
+		f.settle(f.machines, time.Second)
+		f.checker.isDisabled = true // It expects an epoch in every answer.
+		f.owner.process.ObserveQueueDelay(9 * time.Second)
+		f.sendRequest(f.owner, &api.Request{Operation: operation, Key: f.key}, "queued request")
+		f.settle(f.machines, 20*time.Millisecond)
+		if delayMs := f.ping(f.owner, 0, f.now).RequestDelayMs; (delayMs >= 9000) != isReported {
+			t.Errorf("%v: request_delay_ms is %d after a wait of 9 s, expected isReported=%t", operation, delayMs, isReported)
+		}
+	}
+}

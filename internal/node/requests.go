@@ -46,7 +46,9 @@ func (s *shard) HandleRequest(connection host.Connection, caller host.Caller, pa
 	if err := decodeRequest(payload, request); err != nil {
 		return err
 	}
-	s.observeRequest(request.GetClass())
+	if !request.Operation.IsQuery() { // Queries get fewer turns, so their wait says nothing about that of a renewal.
+		s.observeRequest(request.GetClass())
+	}
 	if caller != nil {
 		if err := caller.Authorize(request); err != nil {
 			s.responder.rejectRequest(source, request, api.Status_STATUS_PERMISSION_DENIED, err.Error())
