@@ -11,6 +11,7 @@ import (
 // conditionFlagNames lists the flags that restrict a command, and whose empty value would remove the restriction.
 var conditionFlagNames = []string{
 	"if-version", "if-absent", "token", "lease-token", "idempotency-key", "cursor", "cluster-id", "session", "session-token",
+	"whole-zone",
 }
 
 // guardConditionFlags makes each of conditionFlagNames in flags a conditionValue.

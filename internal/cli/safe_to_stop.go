@@ -29,7 +29,7 @@ node. The exit status is then 0, and otherwise 3. The check reserves nothing: le
 stop processes.`,
 		Example: "  epochkv safe-to-stop --wait n2 c2 && ssh machine2 reboot\n  epochkv safe-to-stop --wait --whole-zone z1",
 		Args: func(command *cobra.Command, names []string) error {
-			if command.Flags().Changed("whole-zone") && zone != "" {
+			if zone != "" {
 				return nil
 			}
 			return cobra.MinimumNArgs(1)(command, names)
