@@ -17,6 +17,10 @@ const (
 	maxTickGap = 2 * host.TickInterval
 )
 
+// linkPadding exceeds a jumbo frame. A connection is ordered, so after this padding no message, and hence no echo, passes
+// a path that drops only large packets. See journal/bugs/large-packet-loss-prevents-failover.md.
+var linkPadding [9 << 10]byte
+
 // peerHealth is the failureDetector's state for one peer.
 type peerHealth struct {
 	// isShared is set if the two nodes take part in a common partition. Only then is the peer monitored.
@@ -92,8 +96,12 @@ func (d *failureDetector) setReachable(p *peer, isReachable bool) {
 
 func (d *failureDetector) handleLinkFailure(address string) {
 	for _, p := range d.shared {
+		if p.address != address {
+			continue
+		}
+		p.needsPadding = true
 		// TCP aborts a link that has stalled for long. It is dialed again.
-		if p.address == address && !p.isCongested(d.host.Now()) {
+		if !p.isCongested(d.host.Now()) {
 			// Only the echo of a later message shows that the peer is back.
 			p.echoedRound = d.outboxes.lastRound.Load()
 			d.setReachable(p, false)

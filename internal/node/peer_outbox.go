@@ -150,6 +150,9 @@ func (s *outboxSet) send(p *peer, channel host.Channel, message *wire.PeerMessag
 		message.EchoedBulkRound = p.receivedBulkRound
 		p.timer.stampMessage(message, s.host.Now())
 		s.fillStatus(message)
+		if p.needsPadding {
+			message.Padding, p.needsPadding = linkPadding[:], false
+		}
 		if !p.isShared {
 			message.FromAddress = s.config.Address
 		}

@@ -35,8 +35,10 @@ type peer struct {
 	// echoedRound is the highest round that the peer has echoed, at echoedAt.
 	echoedRound      uint64
 	echoedAt, sentAt time.Duration
-	timer            roundTripTimer
-	fetchWindow      fetchWindow
+	// needsPadding is set from a failure of the link until the next message.
+	needsPadding bool
+	timer        roundTripTimer
+	fetchWindow  fetchWindow
 	// mainRelays is for host.ChannelMain, and the other two for host.ChannelBulk.
 	mainRelays, largeRelays, otherRelays relayWindow
 	// receivedBulkRound is receivedRound for host.ChannelBulk.

@@ -81,6 +81,8 @@ type PeerMessage struct {
 	IsDiskStalled bool `protobuf:"varint,48,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	// lacks_controller is set while the sender has no direct exchange with the controller's leader, and so relays no report.
 	LacksController bool `protobuf:"varint,49,opt,name=lacks_controller,json=lacksController,proto3" json:"lacks_controller,omitempty"`
+	// padding is ignored. It makes the first message after a link's failure fill a packet of any path.
+	Padding []byte `protobuf:"bytes,50,opt,name=padding,proto3" json:"padding,omitempty"`
 	// session_queries asks the owners of sessions whether those have ended. An owner sends session_answers at once, and
 	// again if a session ends within 20 s.
 	SessionQueries []*SessionCheck `protobuf:"bytes,150,rep,name=session_queries,json=sessionQueries,proto3" json:"session_queries,omitempty"`
@@ -357,6 +359,13 @@ func (x *PeerMessage) GetLacksController() bool {
 	return false
 }
 
+func (x *PeerMessage) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetSessionQueries() []*SessionCheck {
 	if x != nil {
 		return x.SessionQueries
@@ -516,7 +525,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1cinternal/wire/snapshot.proto\"\x86\r\n" +
+	"\x18internal/wire/peer.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1cinternal/wire/snapshot.proto\"\xa0\r\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -555,7 +564,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x11echoed_bulk_round\x18. \x01(\x04R\x0fechoedBulkRound\x12(\n" +
 	"\x10lacks_disk_space\x18/ \x01(\bR\x0elacksDiskSpace\x12&\n" +
 	"\x0fis_disk_stalled\x180 \x01(\bR\risDiskStalled\x12)\n" +
-	"\x10lacks_controller\x181 \x01(\bR\x0flacksController\x12D\n" +
+	"\x10lacks_controller\x181 \x01(\bR\x0flacksController\x12\x18\n" +
+	"\apadding\x182 \x01(\fR\apadding\x12D\n" +
 	"\x0fsession_queries\x18\x96\x01 \x03(\v2\x1a.epochkv.wire.SessionCheckR\x0esessionQueries\x12D\n" +
 	"\x0fsession_answers\x18\x97\x01 \x03(\v2\x1a.epochkv.wire.SessionCheckR\x0esessionAnswersJ\x05\bn\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01\"A\n" +
 	"\x05Relay\x12\x1e\n" +

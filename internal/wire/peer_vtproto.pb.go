@@ -134,6 +134,11 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 		copy(tmpContainer, rhs)
 		r.ReadIndexes = tmpContainer
 	}
+	if rhs := m.Padding; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Padding = tmpBytes
+	}
 	if rhs := m.SessionQueries; rhs != nil {
 		tmpContainer := make([]*SessionCheck, len(rhs))
 		for k, v := range rhs {
@@ -471,6 +476,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.LacksController != that.LacksController {
 		return false
 	}
+	if string(this.Padding) != string(that.Padding) {
+		return false
+	}
 	if len(this.SessionQueries) != len(that.SessionQueries) {
 		return false
 	}
@@ -628,6 +636,15 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if len(m.Padding) > 0 {
+		i -= len(m.Padding)
+		copy(dAtA[i:], m.Padding)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Padding)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.LacksController {
 		i--
@@ -1179,14 +1196,15 @@ func (m *PeerMessage) ResetVT() {
 		f11 := m.UnavailablePartitions[:0]
 		f12 := m.ReadIndexRequests[:0]
 		f13 := m.ReadIndexes[:0]
+		f14 := m.Padding[:0]
 		for _, mm := range m.SessionQueries {
 			mm.Reset()
 		}
-		f14 := m.SessionQueries[:0]
+		f15 := m.SessionQueries[:0]
 		for _, mm := range m.SessionAnswers {
 			mm.Reset()
 		}
-		f15 := m.SessionAnswers[:0]
+		f16 := m.SessionAnswers[:0]
 		m.Reset()
 		m.Appends = f0
 		m.AppendReplies = f1
@@ -1202,8 +1220,9 @@ func (m *PeerMessage) ResetVT() {
 		m.UnavailablePartitions = f11
 		m.ReadIndexRequests = f12
 		m.ReadIndexes = f13
-		m.SessionQueries = f14
-		m.SessionAnswers = f15
+		m.Padding = f14
+		m.SessionQueries = f15
+		m.SessionAnswers = f16
 	}
 }
 func (m *PeerMessage) ReturnToVTPool() {
@@ -1371,6 +1390,10 @@ func (m *PeerMessage) SizeVT() (n int) {
 	}
 	if m.LacksController {
 		n += 3
+	}
+	l = len(m.Padding)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.SessionQueries) > 0 {
 		for _, e := range m.SessionQueries {
@@ -2628,6 +2651,40 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksController = bool(v != 0)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Padding = append(m.Padding[:0], dAtA[iNdEx:postIndex]...)
+			if m.Padding == nil {
+				m.Padding = []byte{}
+			}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionQueries", wireType)
@@ -4215,6 +4272,37 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksController = bool(v != 0)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Padding = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionQueries", wireType)

@@ -10,8 +10,13 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// retransmitInterval is the mean time after which a stream retries a blocked link.
-const retransmitInterval = 60 * time.Millisecond
+const (
+	// retransmitInterval is the mean time after which a stream retries a blocked link.
+	retransmitInterval = 60 * time.Millisecond
+	// linkUserTimeout is the time after which a server aborts a connection whose data is not acknowledged.
+	linkUserTimeout     = 2 * time.Second
+	maxSmallPacketBytes = 1400
+)
 
 // endpoint is anything with a network interface: a machine, a client or the operator.
 type endpoint struct {
@@ -45,6 +50,8 @@ type link struct {
 	cutUntil time.Duration
 	// extraDelay applies until delayedUntil.
 	extraDelay, delayedUntil time.Duration
+	// Until dropsLargePacketsUntil, a message between members above maxSmallPacketBytes stalls its stream.
+	dropsLargePacketsUntil time.Duration
 	// streams carry the messages between members, by host.Channel, unless the network is unreliable.
 	streams [host.ChannelCount]stream
 	// rejectedAt is the time of the last refused dial.
@@ -55,6 +62,8 @@ type link struct {
 type stream struct {
 	lastArrival time.Duration
 	backlog     []func()
+	// isStalled is set from a dropped large packet until the connection's abort. Its items are lost.
+	isStalled bool
 }
 
 // isActive reports whether a fault that is due to last until the given time is in effect.
@@ -139,10 +148,19 @@ func (s *simulation) sendMessage(sender *process, intended *machine, channel hos
 			s.rejectDial(sender, intended, channel)
 		}
 	}
-	if s.config.usesDatagrams && !s.isHealed {
+	switch target := &l.streams[channel]; {
+	case target.isStalled:
+	case len(payload) > maxSmallPacketBytes && s.isActive(l.dropsLargePacketsUntil):
+		target.isStalled = true
+		s.schedule(linkUserTimeout, func() {
+			if target.isStalled = false; channel == host.ChannelMain {
+				sender.run(func() { sender.program.HandleLinkFailure(intended.address) })
+			}
+		})
+	case s.config.usesDatagrams && !s.isHealed:
 		s.sendDatagram(l, deliver)
-	} else {
-		s.sendOnStream(l, &l.streams[channel], deliver)
+	default:
+		s.sendOnStream(l, target, deliver)
 	}
 }
 

@@ -1,0 +1,33 @@
+//go:build !race
+
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+func TestOwnerWhoseLinksDropLargePacketsIsReplaced(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		s.config.nodeCount, s.config.usesDatagrams = 3, false
+		s.startCluster()
+		owner, first, second := s.getTargetMembers()
+		for _, replica := range []*machine{first, second} {
+			owner.getLink(&replica.endpoint).dropsLargePacketsUntil = s.now + 3*time.Minute
+			replica.getLink(&owner.endpoint).dropsLargePacketsUntil = s.now + 3*time.Minute
+		}
+		writer := s.addClient()
+		// The owner must not seem to have recovered, and get the partition back, while no large message is due.
+		for range 4 {
+			request := s.newPutRequest(targetKey)
+			request.Value = append(request.Value, bytes.Repeat([]byte{'.'}, 2000)...)
+			result := writer.call(request, 6*time.Second)
+			s.require(result.Response.GetStatus() == api.Status_STATUS_OK && result.Err == nil, "the put has the result %v, expected OK", result)
+			s.runFor(20 * time.Second)
+			s.require(s.getOwner(s.getTarget()) != owner, "%s owns the partition, expected another node", owner.name)
+		}
+	})
+}
