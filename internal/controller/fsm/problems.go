@@ -112,6 +112,7 @@ func (s *statusReporter) listProblems(unhealthy []health.Partition, zones []*wir
 	space := s.newSpaceCheck()
 	s.addDegradedPartitions(list, degraded, space)
 	s.addBlockedDrains(list, space)
+	s.addReplicaCuts(list)
 	return list.encode()
 }
 
@@ -229,10 +230,28 @@ func (s *statusReporter) addDegradedPartitions(list *problemList, partitions []*
 		case s.planner.GetProgress(p).MissingMember != 0 && space.preventsRepair(p, s.GetNode(s.planner.GetProgress(p).MissingMember)):
 			list.add(p, "partition_degraded", "two current copies, and the third is missing",
 				"start the missing node, or "+spaceRemedy+": no other node has space for the copy")
+		case s.planner.GetProgress(p).MissingMember != 0 && s.health.FindDispensableZone(p, s.GetNode(s.planner.GetProgress(p).MissingMember)) != "":
+			list.add(p, "partition_degraded", "two current copies, and the third is cut from the owner",
+				"repair the network: the copy is rebuilt only outside the owner's zone, if a node there can take it")
 		case s.planner.GetProgress(p).MissingMember != 0:
 			list.add(p, "partition_degraded", "two current copies, and the third is missing", missingRemedy)
 		default:
 			list.add(p, "partition_degraded", "two current copies, and the third is catching up", "wait")
+		}
+	}
+}
+
+// addReplicaCuts lists the partitions whose replicas both work but could not replace their owner.
+func (s *statusReporter) addReplicaCuts(list *problemList) {
+	for _, p := range s.Partitions.List() {
+		replicas := s.health.ListReplicas(p)
+		if len(replicas) == 0 || !s.health.IsCut(replicas[0], replicas[1]) {
+			continue
+		}
+		if owner := s.GetNode(p.Info.Active.Owner); !s.health.IsCut(owner, replicas[0]) && !s.health.IsCut(owner, replicas[1]) {
+			first, second := replicas[0].Info.Name, replicas[1].Info.Name
+			list.add(p, "replicas_cut", fmt.Sprintf("the replicas %s and %s do not reach each other, so the owner cannot fail over",
+				min(first, second), max(first, second)), "repair the network between them")
 		}
 	}
 }

@@ -56,3 +56,24 @@ func (h *View) HasKnownCut(a, b *state.Node) bool {
 	return h.IsCut(a, b) || slices.Contains(h.GetHealth(a).retainedCuts.peers, b.Info.Node) ||
 		slices.Contains(h.GetHealth(b).retainedCuts.peers, a.Info.Node)
 }
+
+// ListReplicas returns the members of the active epoch of p other than its owner.
+func (h *View) ListReplicas(p *state.Partition) (replicas []*state.Node) {
+	for _, id := range p.Info.Active.GetMembers() {
+		if id != p.Info.Active.Owner {
+			replicas = append(replicas, h.GetNode(id))
+		}
+	}
+	return replicas
+}
+
+// FindDispensableZone returns the owner's zone if member is cut from the owner of p, but could still form a quorum with
+// the third member after that zone's loss. Replacing member within that zone would end this. Otherwise it returns "".
+func (h *View) FindDispensableZone(p *state.Partition, member *state.Node) string {
+	owner, replicas := h.GetNode(p.Info.Active.Owner), h.ListReplicas(p)
+	if !h.IsCut(owner, member) || h.IsStalled(member) || h.IsCut(replicas[0], replicas[1]) ||
+		slices.ContainsFunc(replicas, func(n *state.Node) bool { return n.Info.Zone == owner.Info.Zone }) {
+		return ""
+	}
+	return owner.Info.Zone
+}

@@ -48,20 +48,25 @@ func (h *View) CheckZoneLoss(zone string) []*wire.LossCheck {
 
 // checkCopies counts on no node without a zone, because that one may be in zone too.
 func (h *View) checkCopies(zone string) *wire.LossCheck {
-	stoppedCount, uncertainCount := 0, 0
+	stoppedCount, cutCount, uncertainCount := 0, 0, 0
+	var others []*state.Node
 	for _, p := range h.Partitions.List() {
-		report, otherCount, unzonedCount := h.FindServingReport(p), 0, 0
+		report, unzonedCount := h.FindServingReport(p), 0
+		others = others[:0]
 		for _, id := range p.Info.Active.GetMembers() {
 			if n := h.GetNode(id); n.Info.Zone != zone && h.IsUpToDate(p, report, n) {
-				otherCount, unzonedCount = otherCount+1, unzonedCount+state.CountIf(n.Info.Zone == "")
+				others, unzonedCount = append(others, n), unzonedCount+state.CountIf(n.Info.Zone == "")
 			}
 		}
-		stoppedCount += state.CountIf(otherCount < QuorumSize)
-		uncertainCount += state.CountIf(otherCount-unzonedCount < QuorumSize)
+		stoppedCount += state.CountIf(len(others) < QuorumSize)
+		cutCount += state.CountIf(len(others) == QuorumSize && h.IsCut(others[0], others[1]))
+		uncertainCount += state.CountIf(len(others)-unzonedCount < QuorumSize)
 	}
 	switch {
 	case stoppedCount > 0:
 		return wire.NewLossCheck("copies", wire.VerdictNo, fmt.Sprintf("%d partitions lack two copies in sync in the other zones", stoppedCount))
+	case cutCount > 0:
+		return wire.NewLossCheck("copies", wire.VerdictNo, fmt.Sprintf("the two other members of %d partitions do not reach each other", cutCount))
 	case uncertainCount > 0:
 		return wire.NewLossCheck("copies", wire.VerdictUnknown, fmt.Sprintf("%d partitions would depend on a node that has no --zone", uncertainCount))
 	default:

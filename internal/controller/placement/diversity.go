@@ -61,6 +61,8 @@ type vacancy struct {
 	// requiredPeers must reach the member, unless no other is eligible.
 	requiredPeers []*node
 	size          Size
+	// excludedZone, unless it is empty, has no candidate.
+	excludedZone string
 }
 
 // findMember returns the best eligible node with space for v, or nil. It minimizes, in this order: the cuts to
@@ -70,7 +72,8 @@ func (c *Cluster) findMember(v vacancy) *node {
 	var best *node
 	var bestScore [6]float64
 	consider := func(n *node) {
-		if !n.IsEligible || n == v.replaced || slices.Contains(kept, n) || !n.hasSpace(v.size) {
+		if !n.IsEligible || n == v.replaced || slices.Contains(kept, n) || !n.hasSpace(v.size) ||
+			v.excludedZone != "" && n.Zone == v.excludedZone {
 			return
 		}
 		excessCount, peerCost := max(n.copyCount+1-c.getEvenCopyCount(n), 0), getJoinCost(n, kept, 1)
@@ -108,12 +111,12 @@ func (c *Cluster) getEvenCopyCount(n *node) int {
 	return CopyCount * len(c.partitions) / c.eligible.Len()
 }
 
-// Replace moves the copy of a partition off the member from. It returns false if no node can take it.
-// A node that the owner does not reach is the last candidate.
-func (c *Cluster) Replace(id routing.Partition, from ids.Node) (Move, bool) {
+// Replace moves the copy of a partition off the member from, to a node outside excludedZone unless that is empty.
+// It returns false if no node can take it. A node that the owner does not reach is the last candidate.
+func (c *Cluster) Replace(id routing.Partition, from ids.Node, excludedZone string) (Move, bool) {
 	p, source := c.partitionByID[id], c.nodesByID[from]
 	kept := p.getOtherMembers(source)
-	destination := c.findMember(vacancy{kept[:], source, p.members[:1], p.Size})
+	destination := c.findMember(vacancy{kept[:], source, p.members[:1], p.Size, excludedZone})
 	if destination == nil {
 		return Move{}, false
 	}
@@ -172,7 +175,7 @@ func (c *Cluster) findDiverseReplacement(p *partition) (from, to *node) {
 		if getConflict(member, kept[:]) == 0 || p.IsPinned && member == p.members[0] {
 			continue
 		}
-		candidate := c.findMember(vacancy{kept[:], member, p.members[:], p.Size})
+		candidate := c.findMember(vacancy{kept: kept[:], replaced: member, requiredPeers: p.members[:], size: p.Size})
 		if candidate == nil || !p.canBalanceTo(candidate) {
 			continue
 		}

@@ -48,7 +48,7 @@ func (c *zonedCluster) setNodes(nodeCount int, lostZone string) {
 	for _, p := range c.partitions {
 		for _, member := range p.members {
 			if !member.IsEligible {
-				c.Replace(p.ID, member.ID)
+				c.Replace(p.ID, member.ID, "")
 				c.moveCount++
 			}
 		}
@@ -131,10 +131,10 @@ func TestReplaceSkipsANodeWithoutSpace(t *testing.T) {
 	nodes[3].FreeSpace, nodes[4].FreeSpace = Size{MemoryBytes: 99, DiskBytes: 1000}, Size{MemoryBytes: 150, DiskBytes: 1000}
 	size, members := Size{MemoryBytes: 100, DiskBytes: 100}, [CopyCount]ids.Node{1, 2, 3}
 	c := NewCluster(nodes, []Partition{{ID: 1, Members: members, Size: size}, {ID: 2, Members: members, Size: size}})
-	if move, _ := c.Replace(1, 3); move.To != 5 {
+	if move, _ := c.Replace(1, 3, ""); move.To != 5 {
 		t.Errorf("move %v, expected one to node 5", move)
 	}
-	if move, exists := c.Replace(2, 3); exists {
+	if move, exists := c.Replace(2, 3, ""); exists {
 		t.Errorf("move %v, expected none", move)
 	}
 }

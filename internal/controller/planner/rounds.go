@@ -160,7 +160,7 @@ func (r *round) startEvictions(
 		if !r.canSend(e.partition, e.isBackground) {
 			continue
 		}
-		move, exists := model.Replace(e.partition.GetID(), ids.Node(e.member.Info.Node))
+		move, exists := model.Replace(e.partition.GetID(), ids.Node(e.member.Info.Node), r.health.FindDispensableZone(e.partition, e.member))
 		if !exists {
 			unplaced = append(unplaced, e)
 			continue
