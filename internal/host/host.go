@@ -14,8 +14,9 @@ import (
 // TickInterval is the period at which a host calls Tick.
 const TickInterval = 10 * time.Millisecond
 
-// MaxMemberFrameBytes bounds a message between members.
-const MaxMemberFrameBytes = 64 << 20
+// MaxMemberFrameBytes bounds a message between members. It is the limit of a record in a node's log, so that a member
+// accepts every entry that another has stored. An owner of release 0.4.0 could write entries of any size.
+const MaxMemberFrameBytes = 1 << 30
 
 // Connection identifies a client's connection. A process never sees the same value for two connections.
 type Connection uint64

@@ -137,7 +137,7 @@ func (o *ownerState) evaluate(source replyAddress, ticket admission.Ticket, requ
 	response := &s.response
 	*response = api.Response{}
 	callRef := newCallRef(source, request)
-	pending := pendingResponse{destination: source, callID: request.CallId, ticket: ticket}
+	pending := pendingResponse{destination: source, callID: request.CallId, ticket: ticket, isWrite: request.IsWrite()}
 	if request.ListKind == api.ListKind_LIST_KIND_SNAPSHOT {
 		o.answerExport(request, response)
 		s.addCredits(source, request, response)

@@ -33,6 +33,8 @@ type pendingResponse struct {
 	ticket     admission.Ticket
 	entryBytes int32
 	isWoken    bool
+	// isWrite is also set for a repetition, which has no entry.
+	isWrite bool
 	// watchedVersion is the cursor of a woken WATCH before this response, for a REDIRECT that replaces it.
 	watchedVersion ids.Version
 }
@@ -112,7 +114,7 @@ func (o *ownerState) queueResponse(queue *responseQueue, pending pendingResponse
 	response.CallId, response.Epoch = pending.callID, uint64(o.epoch)
 	pending.size, pending.queuedAt = response.SizeVT(), s.host.Now()
 	if pending.size > api.MaxClientFrameBytes {
-		panic(fmt.Sprintf("response of %d bytes to call %d exceeds the frame limit", pending.size, pending.callID))
+		response = o.replaceOversizedResponse(&pending)
 	}
 	encodeResponse(response, queue.allocatePayload(pending.size))
 	queue.responses.Push(pending)
@@ -124,6 +126,20 @@ func (o *ownerState) queueResponse(queue *responseQueue, pending pendingResponse
 	queue.responses.PrefetchNext(responsePrefetchCount)
 	o.charge(&pending, 1)
 	s.counters.countResponse(response.Status)
+}
+
+// replaceOversizedResponse returns the failure of a call whose response no client would accept, and updates pending.size.
+// A write can have applied, so its outcome is unknown.
+func (o *ownerState) replaceOversizedResponse(pending *pendingResponse) *api.Response {
+	failure := &api.Response{
+		CallId: pending.callID, Epoch: uint64(o.epoch), Status: api.Status_STATUS_TOO_LARGE,
+		Message: fmt.Sprintf("the response has %d bytes, the limit is %d", pending.size, api.MaxClientFrameBytes),
+	}
+	if pending.isWrite {
+		failure.Status = api.Status_STATUS_OUTCOME_EXPIRED
+	}
+	pending.size = failure.SizeVT()
+	return failure
 }
 
 // sendReady sends the responses at the head of queue whose index is applied and whose round is confirmed.

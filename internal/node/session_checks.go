@@ -18,6 +18,8 @@ const (
 	maxSessionChecksPerTick = 2048
 	// sessionRouteTimeout is the time without an answer from a partition after which the node asks for its route.
 	sessionRouteTimeout = time.Second
+	// sessionCheckBytes bounds the encoding of a wire.SessionCheck without its key.
+	sessionCheckBytes = 48
 )
 
 // sessionChecker carries kv.SessionCheck between the owners of attached records and those of their sessions.
@@ -73,7 +75,7 @@ func (c *sessionChecker) sendQuestion(check kv.SessionCheck, now time.Duration) 
 	case n.self:
 		c.handleQuestion(check, now)
 	default:
-		outbox := n.peers.outboxes.GetOutbox(owner)
+		outbox := n.peers.outboxes.reserveOutbox(owner, sessionCheckBytes+len(check.SessionKey))
 		outbox.SessionQueries = append(outbox.SessionQueries, encodeSessionCheck(check))
 	}
 }
@@ -82,7 +84,7 @@ func (c *sessionChecker) sendAnswer(check kv.SessionCheck, now time.Duration) {
 	if asker := ids.Node(check.Asker.Node); asker == c.node.self {
 		c.handleAnswer(check, now)
 	} else {
-		outbox := c.node.peers.outboxes.GetOutbox(asker)
+		outbox := c.node.peers.outboxes.reserveOutbox(asker, sessionCheckBytes+len(check.SessionKey))
 		outbox.SessionAnswers = append(outbox.SessionAnswers, encodeSessionCheck(check))
 	}
 }

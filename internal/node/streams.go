@@ -29,11 +29,14 @@ func (n *Node) chargeStream(client kv.CallRef) {
 	n.shards[0].releaseParkedCall(client) // All shards share the accounts.
 }
 
-// sendStreamUpdate is a kv.UpdateSender. If a relay's window has no room, the client finds a gap in the sequence.
+// sendStreamUpdate is a kv.UpdateSender. If a frame or a relay's window has no room for update, the client finds a gap
+// in the sequence, and resumes its watches from their cursors.
 func (r *responder) sendStreamUpdate(client kv.CallRef, update *api.StreamUpdate) {
 	r.rejection = api.Response{CallId: api.StreamUpdateCallID, StreamUpdate: update}
 	pending := pendingResponse{destination: getReplyAddress(client), callID: api.StreamUpdateCallID, round: 1}
-	r.sendWithinWindow(&pending, r.encodeReply(&r.rejection))
+	if payload := r.encodeReply(&r.rejection); len(payload) <= api.MaxClientFrameBytes {
+		r.sendWithinWindow(&pending, payload)
+	}
 }
 
 // SendUpdate implements kv.Owner.

@@ -89,7 +89,7 @@ func TestBadInputGetsClearRejection(t *testing.T) {
 		{"oversized request", slices.Concat(hello, frame.AppendPayload(nil, make([]byte, 6_000_000))),
 			api.Status_STATUS_TOO_LARGE, "6000000 bytes exceeds the limit of 5242880"},
 		{"oversized message", slices.Concat(memberHello, binary.BigEndian.AppendUint32(nil, 1<<31)),
-			api.Status_STATUS_TOO_LARGE, "limit of 67108864"},
+			api.Status_STATUS_TOO_LARGE, "limit of 1073741824"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			connection, err := net.Dial("tcp", server.address)

@@ -50,7 +50,7 @@ func (e *Evaluator) acquire(request *api.Request, current *tailRecord, response 
 			e.removeLease(current, api.EventType_EVENT_TYPE_EXPIRE)
 		}
 		e.advanceVersion()
-		e.grantToWaiters(request.Key)
+		e.grantToWaiters(request.Key, len(e.entry))
 		e.lookUp(records.Key{Name: request.Key}, current)
 		isHeld = current.exists() && !e.canJoin(current, request.PermitCount)
 	}

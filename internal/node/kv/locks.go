@@ -107,8 +107,9 @@ func (e *Evaluator) handOffLocks() {
 		return
 	}
 	e.advanceVersion()
+	firstBytes := len(e.entry)
 	for _, name := range e.freedLocks {
-		e.grantToWaiters(name)
+		e.grantToWaiters(name, firstBytes)
 	}
 	clear(e.freedLocks)
 	e.freedLocks = e.freedLocks[:0]
@@ -121,14 +122,15 @@ func isUnrenewedGrant(record *records.Record) bool {
 }
 
 // grantToWaiters gives the key name to its first live waiter if it is free, and drops the expired ones before that.
-// prepareHandoffs has bounded their number. It then admits further waiters that can share the key, within the bounds
-// of one entry. Those renew their grants at once, which resumes the handoff.
-func (e *Evaluator) grantToWaiters(name []byte) {
-	for stepCount, firstBytes := 0, len(e.entry); ; stepCount++ {
+// prepareHandoffs has bounded their number. It then admits further waiters that can share the key, until the handoffs of
+// all keys, which start at firstBytes of the entry, are full. The first grant's renewal resumes the handoff.
+func (e *Evaluator) grantToWaiters(name []byte, firstBytes int) {
+	countedFromBytes := len(e.entry) // The other keys' handoffs do not delay the first grant, since nothing would resume it.
+	for stepCount := 0; ; stepCount++ {
 		var current, waiter tailRecord
 		e.lookUp(records.Key{Name: name}, &current)
 		ticket := e.getLink(name, sentinelTicket).next
-		isFull := stepCount >= maxSharedGrantCount || len(e.entry)-firstBytes >= maxSharedGrantBytes
+		isFull := stepCount >= maxSharedGrantCount || len(e.entry)-countedFromBytes >= maxSharedGrantBytes
 		if ticket == sentinelTicket || current.exists() && (isFull || !current.hasFreePermit()) {
 			return
 		}
@@ -138,6 +140,7 @@ func (e *Evaluator) grantToWaiters(name []byte) {
 			}
 			waiter.Key = records.Key{Name: name}
 			e.grant(&waiter.Record)
+			countedFromBytes = firstBytes
 		}
 		e.removeWaiter(name, ticket)
 		if waiter.isHolder() {
@@ -185,7 +188,7 @@ func (e *Evaluator) prepareTransactionHandoffs(request *api.Request) (isReady bo
 	return e.prepareHandoffs(names...)
 }
 
-// getHandoffBytes returns an upper bound on the size of the lease that grantToWaiters would store.
+// getHandoffBytes returns an upper bound on the size of the first lease that grantToWaiters would store.
 func (e *Evaluator) getHandoffBytes(name []byte) int {
 	handoffBytes := 0
 	for ticket := e.getLink(name, sentinelTicket).next; ticket != sentinelTicket; ticket = e.getLink(name, ticket).next {

@@ -12,7 +12,8 @@ const maxExtraExpiryCount = 16 << 10
 
 // NextMaintenanceEntry returns an entry of expiries or an outcome eviction, which must be appended as the next entry,
 // or nil. During a backlog, the entry exceeds batchBytes by one expiry for each record that was inserted since the last
-// call, so that no steady flow outruns the entries. It is valid until the next call on the Evaluator.
+// call, so that no steady flow outruns the entries. It takes no expiry beyond maxExpiryBytes, and is valid until the next
+// call on the Evaluator.
 // The call takes O(1) time when nothing is due.
 func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []byte {
 	e.beginCall(now)
@@ -24,7 +25,8 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 	e.advanceLeaseDelay()
 	e.writeReserve()
 	extraCount := min(e.store.table.TakeInsertCount(), maxExtraExpiryCount)
-	for len(e.entry) < batchBytes || e.hasBacklog && extraCount > 0 {
+	batchBytes = min(batchBytes, maxExpiryBytes)
+	for len(e.entry) < batchBytes || e.hasBacklog && extraCount > 0 && len(e.entry) < maxExpiryBytes {
 		if len(e.entry) >= batchBytes {
 			extraCount--
 		}
@@ -87,6 +89,7 @@ func (e *Evaluator) expire(slot records.Slot) {
 	case isAttached(&current.Record) && !e.hasSessionEnded(&current):
 	case !e.prepareHandoffs(current.Key.Name):
 		e.due = append(e.due, slot)
+		return
 	case isReservation(current.Key) || current.isRevoked():
 		e.endReservation(&current, api.EventType_EVENT_TYPE_EXPIRE)
 	case current.isLease():
@@ -94,6 +97,7 @@ func (e *Evaluator) expire(slot records.Slot) {
 	default:
 		e.write(&records.Record{Key: current.Key, IsRemoved: true}, api.EventType_EVENT_TYPE_EXPIRE)
 	}
+	delete(e.sessions.ended, slot)
 	e.handOffLocks() // The grant counts toward the entry's size.
 	if current.isHolder() && len(e.entry) > entryBytes {
 		e.advanceVersion() // The next holder's expiry writes the shared key again.

@@ -17,12 +17,8 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-const (
-	// namespaceTicket is the lockTicket of a NAMESPACE_WATCH's topic. No waiter has it.
-	namespaceTicket = math.MaxUint64
-	// sweptRecordBytes estimates the effect that removes one record of a namespace.
-	sweptRecordBytes = 32
-)
+// namespaceTicket is the lockTicket of a NAMESPACE_WATCH's topic. No waiter has it.
+const namespaceTicket = math.MaxUint64
 
 // pendingInsertion is a record of a namespace that a pending entry creates.
 type pendingInsertion struct {
@@ -219,7 +215,7 @@ func (e *Evaluator) sweepNamespace(batchBytes int) {
 	}
 	tag := state.sweptTags[0]
 	state.sweptTags = state.sweptTags[1:]
-	if !mvcc.Sweep(e.getNamespacePartition(true), tag, max(batchBytes/sweptRecordBytes, 1)) {
+	if !mvcc.Sweep(e.getNamespacePartition(true), tag, batchBytes) {
 		state.sweptTags = append(state.sweptTags, tag)
 	}
 	if len(e.entry) > 0 {

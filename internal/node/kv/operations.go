@@ -118,7 +118,10 @@ func (e *Evaluator) execute(request *api.Request, response *api.Response) {
 	}
 	var previousVersion ids.Version
 	if operation.writeKey == nil {
-		operation.write(e, request, response)
+		start := e.getEntryPosition()
+		if operation.write(e, request, response); len(e.entry) > maxRequestEffectBytes {
+			e.rejectOversizedWrite(start, response)
+		}
 	} else {
 		e.lookUpLease(request.Key, request.Token, &e.current)
 		previousVersion = e.current.Version

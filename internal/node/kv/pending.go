@@ -99,6 +99,17 @@ func (p *pendingWrites) link(index int) {
 	}
 }
 
+// truncate keeps the oldest count writes. It takes time in proportion to count.
+func (p *pendingWrites) truncate(count int) {
+	var kept pendingWrites
+	var record records.Record
+	for index := range count {
+		record.MustDecode(*p.encoded.items.At(index))
+		kept.add(&record, p.writes.At(index).version)
+	}
+	*p = kept
+}
+
 // dropThrough drops the writes up to version.
 func (p *pendingWrites) dropThrough(version ids.Version) {
 	for p.writes.Len() > 0 && p.writes.At(0).version <= version {

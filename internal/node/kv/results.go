@@ -60,5 +60,5 @@ func setResult(result *api.Record, record *records.Record) {
 }
 
 func getRecordBytes(record *records.Record) int {
-	return len(record.Key.Name) + len(record.Value) + len(record.Holder) + len(record.SessionKey)
+	return len(record.Key.Name) + len(record.Value) + len(record.Holder) + len(record.SessionKey) + len(record.Actor)
 }

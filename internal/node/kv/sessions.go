@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -41,12 +40,21 @@ type SessionAsker struct {
 	Slot      records.Slot
 }
 
+// sessionNotice is one answer for each of askers, of which there is at least one.
+type sessionNotice struct {
+	answer SessionCheck
+	askers []SessionAsker
+}
+
 // sessionState is an owner's knowledge of sessions.
 type sessionState struct {
 	// questions and notices wait for TakeSessionChecks.
-	questions, notices []SessionCheck
-	// ended holds the answers that have ended the sessions of records, until their expiry.
-	ended map[records.Slot]SessionCheck
+	questions []SessionCheck
+	notices   []sessionNotice
+	// ended holds the answers that have ended the sessions of records, until their expiry. Consecutive answers about one
+	// session share lastEnded.
+	ended     map[records.Slot]*SessionCheck
+	lastEnded *SessionCheck
 	// askers holds two generations of those who have asked about the partition's own sessions, by token.
 	askers    [2]map[uint64][]SessionAsker
 	rotatedAt time.Duration
@@ -80,16 +88,28 @@ func (e *Evaluator) hasSessionEnded(record *tailRecord) bool {
 // TakeSessionChecks removes and visits up to maxCount questions and answers, and returns their number.
 // The answers tell of sessions that have ended since AnswerSessionCheck.
 func (e *Evaluator) TakeSessionChecks(maxCount int, visit func(SessionCheck)) (count int) {
-	for _, queue := range []*[]SessionCheck{&e.sessions.notices, &e.sessions.questions} {
-		for ; len(*queue) > 0 && count < maxCount; count++ {
-			check := (*queue)[0]
-			if *queue = (*queue)[1:]; len(*queue) == 0 {
-				*queue = nil
-			}
-			visit(check)
+	s := &e.sessions
+	for ; len(s.notices) > 0 && count < maxCount; count++ {
+		notice := &s.notices[0]
+		answer := notice.answer
+		if answer.Asker = popFirst(&notice.askers); len(notice.askers) == 0 {
+			popFirst(&s.notices)
 		}
+		visit(answer)
+	}
+	for ; len(s.questions) > 0 && count < maxCount; count++ {
+		visit(popFirst(&s.questions))
 	}
 	return count
+}
+
+// popFirst removes and returns the first element of queue. The last one releases its memory.
+func popFirst[T any](queue *[]T) T {
+	first := (*queue)[0]
+	if *queue = (*queue)[1:]; len(*queue) == 0 {
+		*queue = nil
+	}
+	return first
 }
 
 // AnswerSessionCheck completes check, whose session's key is in the store's range, from the committed state.
@@ -132,18 +152,17 @@ func (e *Evaluator) noteLeaseEnd(lease *records.Record, event api.EventType) {
 	if len(s.askers[0])+len(s.askers[1]) == 0 {
 		return
 	}
-	askers := slices.Concat(s.askers[0][lease.Token], s.askers[1][lease.Token])
-	if len(askers) == 0 {
-		return
+	for _, generation := range s.askers {
+		askers := generation[lease.Token]
+		if len(askers) == 0 {
+			continue
+		}
+		// An immediate revocation has no reservation, so the askers of any revocation are told to ask again.
+		answer := SessionCheck{SessionKey: bytes.Clone(lease.Key.Name), SessionToken: lease.Token}
+		answer.HasEnded = event != eventRevoke && !e.store.leaseDelay.isActive()
+		s.notices = append(s.notices, sessionNotice{answer, askers})
+		delete(generation, lease.Token)
 	}
-	// An immediate revocation has no reservation, so the askers of any revocation are told to ask again.
-	notice := SessionCheck{SessionKey: bytes.Clone(lease.Key.Name), SessionToken: lease.Token}
-	notice.HasEnded = event != eventRevoke && !e.store.leaseDelay.isActive()
-	for _, notice.Asker = range askers {
-		s.notices = append(s.notices, notice)
-	}
-	delete(s.askers[0], lease.Token)
-	delete(s.askers[1], lease.Token)
 }
 
 // HandleSessionAnswer takes an answer to a question of any owner of the partition.
@@ -156,12 +175,14 @@ func (e *Evaluator) HandleSessionAnswer(answer SessionCheck, now time.Duration) 
 	if record.MustDecode(table.Get(slot)); !answer.isAbout(&record) {
 		return
 	}
-	if answer.HasEnded {
-		if e.sessions.ended == nil {
-			e.sessions.ended = map[records.Slot]SessionCheck{}
+	if s := &e.sessions; answer.HasEnded {
+		if s.ended == nil {
+			s.ended = map[records.Slot]*SessionCheck{}
 		}
-		answer.SessionKey = bytes.Clone(answer.SessionKey)
-		e.sessions.ended[slot] = answer
+		if s.lastEnded == nil || !s.lastEnded.isAbout(&record) {
+			s.lastEnded = &SessionCheck{SessionKey: bytes.Clone(answer.SessionKey), SessionToken: answer.SessionToken}
+		}
+		s.ended[slot] = s.lastEnded
 		now -= e.expiryMargin
 	}
 	if _, hasEnded := e.sessions.ended[slot]; !hasEnded || answer.HasEnded {

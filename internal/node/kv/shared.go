@@ -12,7 +12,7 @@ import (
 const (
 	// holderNumberBase, plus its token, numbers a holder. It exceeds every ticket.
 	holderNumberBase = 1 << 63
-	// One handoff takes no further waiter once it has taken maxSharedGrantCount, or has maxSharedGrantBytes.
+	// One handoff takes no further waiter once it has taken maxSharedGrantCount, or those of its request have maxSharedGrantBytes.
 	maxSharedGrantCount = 64
 	maxSharedGrantBytes = 256 << 10
 )

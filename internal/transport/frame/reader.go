@@ -13,8 +13,9 @@ const (
 	initialBufferBytes = 1024
 	// MaxBorrowedBytes is the part of its scratch buffer that FillBorrowing reads into.
 	MaxBorrowedBytes = 64 << 10
-	// retainedFraction is the part of the frame limit that a Reader may hold while it waits for a frame.
+	// retainedFraction is the part of the frame limit that a Reader may hold while it waits for a frame, up to maxRetainedBytes.
 	retainedFraction = 32
+	maxRetainedBytes = 2 << 20
 	// shrinkAfterReads is the number of consecutive small reads after which a Reader halves its buffer.
 	shrinkAfterReads = 256
 )
@@ -192,7 +193,7 @@ func (r *Reader) chooseGrownBytes(pending []byte) int {
 
 func (r *Reader) chooseBufferBytes(pending []byte) int {
 	size, pendingBytes := len(r.buffer), len(pending)
-	retainedBytes := max(r.limit/retainedFraction, initialBufferBytes)
+	retainedBytes := min(max(r.limit/retainedFraction, initialBufferBytes), maxRetainedBytes)
 	switch {
 	case size == 0:
 		return initialBufferBytes

@@ -75,12 +75,18 @@ func (n *namespace) checkRestore(part *wire.NamespaceRestore) *failure {
 			return newInvalidFailure("restored lease %x has a TTL of %d s", lease.Id, lease.TtlSeconds)
 		}
 	}
+	var leaseSizes plannedLeaseSizes
 	for _, key := range part.Keys {
 		if len(key.Key) == 0 || len(key.Key) > MaxKeyBytes || key.Version <= 0 || key.ModRevision >= int64(n.Version) ||
 			key.Sequence == 0 || key.Sequence > part.KeyCount || n.head.Id != 0 && key.Sequence >= n.head.FloorSequence ||
 			!leaseIDs[key.Lease] {
 			return newInvalidFailure("restored key %.100q with revision %d, sequence %d and lease %x does not fit the namespace",
 				key.Key, key.ModRevision, key.Sequence, key.Lease)
+		}
+		if key.Lease != 0 && n.getLastChange(key.Key) == nil {
+			if failed := leaseSizes.addKey(n, key.Lease, key.Key); failed != nil {
+				return failed
+			}
 		}
 	}
 	return checkSettings(part.Settings)

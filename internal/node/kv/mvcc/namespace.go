@@ -82,6 +82,8 @@ type namespace struct {
 	// hasChanges is set once the call has taken a revision.
 	hasChanges bool
 	budget     budget
+	// removedBytes is the size of the removals for the change that a sweep examines.
+	removedBytes int
 }
 
 // GetHeadName returns the name of the record that every change of the namespace with tag writes.

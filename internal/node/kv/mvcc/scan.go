@@ -101,12 +101,16 @@ func (n *namespace) scan(scan *wire.NamespaceScan, result *wire.OperationResult)
 	if sequence < n.head.DeletionSequence {
 		ascend = n.ascendAllKeys
 	}
+	initialVisitCount := n.budget.visitCount
 	for key, last := range ascend(scan.Keys) {
 		remainingCount := max(scan.Limit-result.Count, 0)
 		if n.budget.visitCount <= 0 || remainingCount > 0 && n.budget.resultBytes <= 0 {
 			result.Remainder = &wire.NamespaceScan{
-				Keys:     &wire.KeyRange{Key: key, End: scan.Keys.GetEnd()},
-				Revision: revision, Sequence: sequence, Limit: remainingCount, OmitsValues: scan.OmitsValues,
+				Keys: scan.Keys, Revision: revision, Sequence: sequence, Limit: remainingCount, OmitsValues: scan.OmitsValues,
+			}
+			// Only a scan that exhausts the budget names a stored key, so the call's size bounds the other remainders.
+			if n.budget.visitCount < initialVisitCount {
+				result.Remainder.Keys = &wire.KeyRange{Key: key, End: scan.Keys.GetEnd()}
 			}
 			return
 		}
@@ -153,7 +157,7 @@ func (n *namespace) readEvents(watch *wire.NamespaceWatch, result *wire.Namespac
 			continue
 		}
 		event := &wire.NamespaceEvent{}
-		if revision > floor && change.CreateRevision != revision {
+		if !watch.OmitsPrevious && revision > floor && change.CreateRevision != revision {
 			event.Previous = n.findStateBeforeRevision(change)
 		}
 		n.budget.chargeResult(change)

@@ -14,6 +14,10 @@ const (
 	sweepDelay = 500 * time.Millisecond
 	// retentionSlackDivisor makes one automatic compaction cover that part of the retained revisions.
 	retentionSlackDivisor = 10
+	// sweptChangeBytes is the charge for examining a change, so that a step which removes nothing is short too.
+	sweptChangeBytes = 32
+	// removalOverheadBytes is the encoding of a record's removal without its name, at versions below 2^35.
+	removalOverheadBytes = 20
 )
 
 func (n *namespace) compact(revision int64) *failure {
@@ -59,15 +63,17 @@ func Expire(partition *Partition, key records.Key) (sweptTag []byte) {
 	return nil
 }
 
-// Sweep removes about maxCount of the records that a compaction or a deletion of the namespace with tag has made obsolete.
-// It must be called until it reports the end. Each step must be committed before the next.
-func Sweep(partition *Partition, tag []byte, maxCount int) (isFinished bool) {
+// Sweep removes records that a compaction or a deletion of the namespace with tag has made obsolete, until the removals
+// have maxBytes. It must be called until it reports the end. Each step must be committed before the next.
+func Sweep(partition *Partition, tag []byte, maxBytes int) (isFinished bool) {
 	n := openNamespace(partition, tag)
 	if n.head.IsDeleted {
-		return n.sweepDeletedNamespace(maxCount)
+		return n.sweepDeletedNamespace(maxBytes)
 	}
-	for ; maxCount > 0 && n.head.SweepSequence != 0; maxCount-- {
+	for sweptBytes := 0; sweptBytes < maxBytes && n.head.SweepSequence != 0; {
+		n.removedBytes = 0
 		n.sweepNextChange()
+		sweptBytes += max(n.removedBytes, sweptChangeBytes)
 	}
 	if n.saveHead(); n.head.SweepSequence != 0 {
 		return false
@@ -97,25 +103,33 @@ func (n *namespace) sweepNextChange() {
 		return
 	}
 	if n.removeChange(change); n.getLastChange(change.Key).Sequence == change.Sequence {
-		n.Delete(n.getKey(kindTombstone, change.Key, 0))
+		n.removeSwept(n.getKey(kindTombstone, change.Key, 0))
 		n.chargeRecord(len(change.Key), -1)
 	}
 }
 
 func (n *namespace) removeChange(change *wire.KeyVersion) {
-	n.Delete(n.getKey(kindChange, nil, change.Sequence))
+	n.removeSwept(n.getKey(kindChange, nil, change.Sequence))
 	n.chargeRecord(len(change.Key)+len(change.Value), -1)
 }
 
+func (n *namespace) removeSwept(key records.Key) {
+	n.Delete(key)
+	n.removedBytes += getRemovalBytes(key)
+}
+
+func getRemovalBytes(key records.Key) int { return removalOverheadBytes + len(key.Name) }
+
 // sweepDeletedNamespace removes the timer and the head last, so that a new owner continues the sweep.
-func (n *namespace) sweepDeletedNamespace(maxCount int) (isFinished bool) {
+func (n *namespace) sweepDeletedNamespace(maxBytes int) (isFinished bool) {
 	var keys []records.Key
 	for _, recordKind := range []kind{kindChange, kindKey, kindTombstone, kindLease, kindLeaseSize, kindAttachment} {
 		for key := range n.ascend(n.getKey(recordKind, nil, 0)) {
-			if len(keys) == maxCount {
+			if maxBytes <= 0 {
 				break
 			}
-			keys = append(keys, n.getKey(recordKind, key.Name, key.Number))
+			key = n.getKey(recordKind, key.Name, key.Number)
+			keys, maxBytes = append(keys, key), maxBytes-getRemovalBytes(key)
 		}
 	}
 	// A pending change is invisible to ascend, so the head must have been committed since the deletion.

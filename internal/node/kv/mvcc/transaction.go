@@ -37,6 +37,21 @@ func (s keySetSize) check(description string) *failure {
 	return newInvalidFailure("%s would exceed the limit of %d keys, or of %d bytes of keys", description, MaxBulkKeyCount, MaxBulkKeyBytes)
 }
 
+// plannedLeaseSizes holds the sizes that leases would have after a call. Their limit bounds the entry of an expiry.
+type plannedLeaseSizes map[int64]keySetSize
+
+func (s *plannedLeaseSizes) addKey(n *namespace, id int64, key []byte) *failure {
+	size, isKnown := (*s)[id]
+	if !isKnown {
+		size = n.getLeaseSize(id)
+	}
+	if size.add(key, 1); *s == nil {
+		*s = plannedLeaseSizes{}
+	}
+	(*s)[id] = size
+	return size.check("the keys of the lease")
+}
+
 // transactionPlan finds every failure of a transaction before its first write. As in etcd, all comparisons and checks,
 // the nested ones too, see the state before the transaction.
 type transactionPlan struct {
@@ -44,7 +59,7 @@ type transactionPlan struct {
 	mayWrite bool
 	// kept holds the state before the transaction of each put that keeps the value or the lease.
 	kept                         map[*wire.NamespacePut]*wire.KeyVersion
-	leaseSizes                   map[int64]keySetSize
+	leaseSizes                   plannedLeaseSizes
 	compared, deleted            keySetSize
 	writtenBytes, operationCount int
 }
@@ -164,15 +179,7 @@ func (p *transactionPlan) addPut(put *wire.NamespacePut) *failure {
 	if put.Lease == 0 || p.getLiveKey(put.Key).GetLease() == put.Lease {
 		return nil
 	}
-	size, isKnown := p.leaseSizes[put.Lease]
-	if !isKnown {
-		size = p.getLeaseSize(put.Lease)
-	}
-	if size.add(put.Key, 1); p.leaseSizes == nil {
-		p.leaseSizes = map[int64]keySetSize{}
-	}
-	p.leaseSizes[put.Lease] = size
-	return size.check("the keys of the lease")
+	return p.leaseSizes.addKey(p.namespace, put.Lease, put.Key)
 }
 
 func (p *transactionPlan) addDeletion(deletion *wire.NamespaceDeletion) *failure {
