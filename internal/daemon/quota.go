@@ -31,16 +31,18 @@ func readMemoryCapacity(root fs.FS) int64 {
 	for line := range strings.Lines(string(memberships)) {
 		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
 		controllers, group, _ := strings.Cut(rest, ":")
-		directory, name := "sys/fs/cgroup", "memory.max"
+		directory, names := "sys/fs/cgroup", []string{"memory.max", "memory.high"} // Above the latter, a process stalls.
 		if controllers == "memory" {
-			directory, name = "sys/fs/cgroup/memory", "memory.limit_in_bytes" // cgroup v1
+			directory, names = "sys/fs/cgroup/memory", []string{"memory.limit_in_bytes"} // cgroup v1
 		} else if controllers != "" {
 			continue
 		}
 		for element := range strings.SplitSeq(group, "/") {
 			directory = path.Join(directory, element)
-			if limit := readInteger(root, path.Join(directory, name), ""); limit > 0 {
-				capacity = min(capacity, limit)
+			for _, name := range names {
+				if limit := readInteger(root, path.Join(directory, name), ""); limit > 0 {
+					capacity = min(capacity, limit)
+				}
 			}
 		}
 	}
