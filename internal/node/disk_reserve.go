@@ -1,9 +1,12 @@
 package node
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
@@ -17,10 +20,10 @@ const (
 	reserveStepBytes = 256 << 10
 )
 
-// zeroStep is never written. A buffer for each step would cause a garbage collection every few seconds.
-var zeroStep [reserveStepBytes]byte
+// reserveSteps holds buffers. A new one for each step would cause a garbage collection every few seconds.
+var reserveSteps = sync.Pool{New: func() any { return new([reserveStepBytes]byte) }}
 
-// diskReserve is a file of zeros, which a node truncates when its file system is full: the log can shrink only after
+// diskReserve is a file of random bytes, which a node truncates when its file system is full: the log can shrink only after
 // a snapshot has been written. An empty file tells the next start that the file system was full.
 type diskReserve struct {
 	// byteCount is the file's size after the submitted jobs. Only one extension is in flight at a time.
@@ -39,16 +42,22 @@ func (r *diskReserve) load(directory vfs.FS) (isEmpty bool, err error) {
 	}
 	if err == nil {
 		r.byteCount, err = file.Size()
+		isEmpty = r.byteCount == 0
+		// Releases up to 0.4.0 wrote zeros. Such a file is written again, as is an unreadable one.
+		var start [8]byte
+		if _, _ = file.ReadAt(start[:], 0); start == [8]byte{} {
+			r.byteCount = 0
+		}
 		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
 		return false, fmt.Errorf("read the size of %s: %w", reserveFileName, err)
 	}
-	return r.byteCount == 0, nil
+	return isEmpty, nil
 }
 
 func (e *environment) canUseReserve(err error) bool {
-	return e.config.DiskQuotaBytes > 0 && errors.Is(err, vfs.ErrNoSpace)
+	return e.config.DiskQuotaBytes > 0 && vfs.IsNoSpace(err)
 }
 
 // truncateReserve blocks.
@@ -107,19 +116,25 @@ func (r *diskReserve) extend(e *environment, targetBytes int64) (isWhole bool) {
 // writeReserve creates the file under another name, since after a crash an empty one would stand for a full file system.
 func writeReserve(directory vfs.FS, offset, byteCount int64) error {
 	if offset > 0 {
-		return writeZeros(directory.Open, reserveFileName, offset, byteCount)
+		return writeRandomBytes(directory.Open, reserveFileName, offset, byteCount)
 	}
-	if err := writeZeros(directory.Create, temporaryReserveFileName, 0, byteCount); err != nil {
+	if err := writeRandomBytes(directory.Create, temporaryReserveFileName, 0, byteCount); err != nil {
 		return errors.Join(err, vfs.RemoveIfExists(directory, temporaryReserveFileName))
 	}
 	return directory.Rename(temporaryReserveFileName, reserveFileName)
 }
 
-func writeZeros(open func(name string) (vfs.File, error), name string, offset, byteCount int64) error {
+// writeRandomBytes writes data that a file system can neither compress nor share between blocks.
+func writeRandomBytes(open func(name string) (vfs.File, error), name string, offset, byteCount int64) error {
 	file, err := open(name)
 	if err != nil {
 		return err
 	}
-	_, err = vfs.SyncOnWrite(file).WriteAt(zeroStep[:byteCount], offset)
+	step := reserveSteps.Get().(*[reserveStepBytes]byte)
+	defer reserveSteps.Put(step)
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], uint64(offset))
+	_, _ = rand.NewChaCha8(seed).Read(step[:byteCount]) // It never fails.
+	_, err = vfs.SyncOnWrite(file).WriteAt(step[:byteCount], offset)
 	return errors.Join(err, file.Close())
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,6 +34,9 @@ const (
 	smallSegmentDivisor = 32
 )
 
+// shortageDuration lets the repetition of a snapshot that did not fit take the space of the reserve.
+const shortageDuration = 10 * time.Minute
+
 // diskSpace keeps the files of a node with a disk quota within its file system.
 type diskSpace struct {
 	pressure logPressure
@@ -49,6 +51,10 @@ type diskSpace struct {
 	// isQuotaTight is set if the quota has no room for getDiskOverhead beside the data and the log. Snapshots then omit
 	// the history, and a large one takes the space of the reserve.
 	isQuotaTight bool
+	// Until shortageExpiresAt, a recent ENOSPC shows that the file system has less room than the quota.
+	shortageExpiresAt time.Duration
+	// reserveReceiptCount is the number of snapshots from peers for which the reserve has shrunk.
+	reserveReceiptCount int
 	// uncommittedBytes is the sum over the partitions that the node serves.
 	uncommittedBytes int64
 	reserve          diskReserve
@@ -66,7 +72,7 @@ func (d *diskSpace) load(e *environment, log *wal.Log) error {
 
 // noteDiskError records an ENOSPC for checkDiskSpace. It is safe for concurrent use.
 func (e *environment) noteDiskError(err error) {
-	if errors.Is(err, vfs.ErrNoSpace) {
+	if vfs.IsNoSpace(err) {
 		e.hasSpaceError.Store(true)
 	}
 }
@@ -97,7 +103,7 @@ func (n *Node) checkDiskSpace(now time.Duration, usage storageUsage) {
 		if !d.isFull {
 			n.logger.Warn("the file system is full; the node takes no writes until it has compacted its log and has room")
 		}
-		d.isFull, d.fullOffset = true, n.log.End()
+		d.isFull, d.fullOffset, d.shortageExpiresAt = true, n.log.End(), now+shortageDuration
 		d.hasFreedReserve.Store(false)
 		n.log.SetSpaceLow(true)
 		d.reserve.release(n.environment)
@@ -119,7 +125,8 @@ func (n *Node) checkDiskSpace(now time.Duration, usage storageUsage) {
 			d.isFull = !d.reserve.extend(n.environment, reserveBytes)
 			n.log.SetSpaceLow(d.isFull)
 		}
-	case 2*logBytes >= n.tuning.MinLogBytes && (save == nil || !save.usesReserve) && n.partitions.snapshots.removalCount == 0:
+	case 2*logBytes >= n.tuning.MinLogBytes && (save == nil || !save.usesReserve) && d.reserveReceiptCount == 0 &&
+		n.partitions.snapshots.removalCount == 0:
 		d.reserve.extend(n.environment, reserveBytes)
 	}
 	switch {
@@ -154,10 +161,10 @@ func (n *Node) getUnusedDiskBytes(usage storageUsage) int64 {
 	return getUnusedBytes(usage.liveBytes+n.getLogLimit(usage)+n.getDiskOverhead(usage), n.config.DiskQuotaBytes)
 }
 
-// shrinkReserve makes room for a snapshot of liveBytes if the quota is tight, and reports whether it has done so.
+// shrinkReserve makes room for a snapshot that replaces one of liveBytes if space is tight, and reports whether it has done so.
 func (n *Node) shrinkReserve(liveBytes int64) bool {
 	d := &n.resources.disk
-	if !d.isQuotaTight || liveBytes <= n.tuning.SegmentBytes {
+	if !d.isQuotaTight && n.host.Now() >= d.shortageExpiresAt || liveBytes <= n.tuning.SegmentBytes {
 		return false
 	}
 	d.reserve.shrink(n.environment, max(d.reserve.byteCount-liveBytes, n.tuning.SegmentBytes))

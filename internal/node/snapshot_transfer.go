@@ -86,6 +86,9 @@ func (p transferPartition) CheckCursor(cursor *kv.Cursor) (isIntact bool) {
 // CreateSnapshot defers the records if the memory has no room for them beside those that they replace.
 func (p transferPartition) CreateSnapshot(position replication.Position, memoryBytes int64, queue host.Queue) (*kv.Loader, transfer.File) {
 	file := &receivedFile{partition: p.partition, writer: p.newSnapshotWriter(p.set.environment, position, queue)}
+	if file.usesReserve = p.set.node.shrinkReserve(p.store.LiveBytes()); file.usesReserve {
+		p.set.node.resources.disk.reserveReceiptCount++
+	}
 	if file.defersRecords = p.store.LiveBytes() > 0 && !p.set.hasCatchUpMemory(memoryBytes); file.defersRecords {
 		return kv.NewDeferringLoader(p.hashes), file
 	}
@@ -97,6 +100,15 @@ type receivedFile struct {
 	partition     *partition
 	writer        *snapshotWriter
 	defersRecords bool
+	// usesReserve is set from shrinking the reserve until the receipt ends.
+	usesReserve bool
+}
+
+func (f *receivedFile) returnReserve() {
+	if f.usesReserve {
+		f.usesReserve = false
+		f.partition.set.node.resources.disk.reserveReceiptCount--
+	}
 }
 
 func (f *receivedFile) WriteChunks(chunks [][]byte, isLast, isUrgent bool, visit func([]byte) error, done func(error)) {
@@ -106,6 +118,7 @@ func (f *receivedFile) WriteChunks(chunks [][]byte, isLast, isUrgent bool, visit
 
 func (f *receivedFile) Install(store *kv.Store) {
 	p, file := f.partition, f.writer.file
+	f.returnReserve()
 	p.abortSnapshots()
 	p.replaceStore(store, file, func() { p.copy.InstallSnapshot(file.position) })
 	p.set.counters.SnapshotsInstalled++
@@ -121,4 +134,7 @@ func (f *receivedFile) Install(store *kv.Store) {
 	set.addSplitJob(splitJob{parent: p.id, children: []*partition{p}, moveRecords: loadRecords})
 }
 
-func (f *receivedFile) Abort() { f.writer.abort() }
+func (f *receivedFile) Abort() {
+	f.returnReserve()
+	f.writer.abort()
+}

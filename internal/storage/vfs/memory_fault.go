@@ -17,6 +17,8 @@ type faultState struct {
 	isCrashed                   bool
 	isFull                      bool
 	capacityBytes, restartCount int
+	// noSpaceError replaces ErrNoSpace, unless it is nil.
+	noSpaceError error
 }
 
 func (s *faultState) beginOperation() error {
@@ -67,6 +69,13 @@ func (m *Memory) SetCapacity(byteCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.faults.capacityBytes = byteCount
+}
+
+// SetNoSpaceError makes the writes that lack space fail with err instead of ENOSPC.
+func (m *Memory) SetNoSpaceError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.faults.noSpaceError = err
 }
 
 // UsedBytes returns the size of all files.

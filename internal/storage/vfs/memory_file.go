@@ -1,11 +1,11 @@
 package vfs
 
 import (
+	"cmp"
 	"io"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 )
 
 // inode is the content of a simulated file.
@@ -124,7 +124,7 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (writtenBytes int, err e
 	err = f.run(func() error {
 		err := f.memory.faults.beginOperation()
 		if err == nil && f.memory.lacksSpace(int(offset)+len(data)-len(f.inode.data)) {
-			data, err = data[:max(0, len(f.inode.data)-int(offset))], syscall.ENOSPC
+			data, err = data[:max(0, len(f.inode.data)-int(offset))], cmp.Or[error](f.memory.faults.noSpaceError, ErrNoSpace)
 		}
 		if err != nil {
 			data = data[:f.memory.random.IntN(len(data)+1)]

@@ -5,7 +5,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
@@ -223,7 +222,7 @@ func (l *Log) Flush(h host.Host, onDurable func()) {
 }
 
 func (l *Log) finishWrite(err error) {
-	if l.options.OnNoSpace != nil && errors.Is(err, syscall.ENOSPC) {
+	if l.options.OnNoSpace != nil && vfs.IsNoSpace(err) {
 		l.retryAt = l.write.host.Now() + spaceRetryInterval
 		l.options.OnNoSpace(err)
 		return
@@ -287,7 +286,7 @@ func (l *Log) writeFrame() error {
 func (l *Log) writeData() error {
 	w := &l.write
 	_, err := w.file.WriteAt(w.data, w.position)
-	if errors.Is(err, syscall.ENOSPC) && l.options.FreeSpace != nil && l.freeSpace() == nil {
+	if vfs.IsNoSpace(err) && l.options.FreeSpace != nil && l.freeSpace() == nil {
 		_, err = w.file.WriteAt(w.data, w.position)
 	}
 	if w.fullFile != nil {
@@ -306,7 +305,7 @@ func (l *Log) freeSpace() error {
 
 // handleFileResult takes the result of a job that prepares or removes a segment, and so touches no record.
 func (l *Log) handleFileResult(err error) {
-	if l.options.OnNoSpace != nil && errors.Is(err, syscall.ENOSPC) {
+	if l.options.OnNoSpace != nil && vfs.IsNoSpace(err) {
 		l.options.OnNoSpace(err)
 	} else {
 		l.recordFailure(err)

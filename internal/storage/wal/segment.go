@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
@@ -164,7 +163,7 @@ func (s *segmentSet) createZeroFile(target *segment) error {
 		}
 		_, err = file.WriteAt(zeros[:min(zeroFillBytes, target.fileBytes-position)], position)
 	}
-	if err = errors.Join(err, file.Close()); errors.Is(err, syscall.ENOSPC) {
+	if err = errors.Join(err, file.Close()); vfs.IsNoSpace(err) {
 		return errors.Join(err, s.fs.Remove(name))
 	}
 	return err

@@ -9,7 +9,7 @@ import (
 )
 
 func isInjected(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)
+	return errors.Is(err, syscall.EIO) || vfs.IsNoSpace(err)
 }
 
 // crashAtDiskOperation ends the process in its nth disk operation from now.

@@ -3,8 +3,10 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,7 +18,7 @@ const testDiskQuotaBytes = 600 << 10
 // startSmallDisks starts three nodes whose quota is 60% of their disks, and overwrites a few keys of each partition.
 func (s *simulation) startSmallDisks(partitionCount int) (stopWrites func()) {
 	c := &s.config
-	c.partitionCount, c.workerCount, c.diskQuotaBytes, c.diskLatency = partitionCount, 0, testDiskQuotaBytes, 2*time.Millisecond
+	c.partitionCount, c.workerCount, c.diskQuotaBytes, c.diskLatency = partitionCount, 0, cmp.Or(c.diskQuotaBytes, testDiskQuotaBytes), 2*time.Millisecond
 	t := &c.nodeTuning
 	t.SegmentBytes, t.MinLogBytes, t.AppendBytes, t.ChunkBytes, t.LogMemoryBytes = 32<<10, 256<<10, 16<<10, 16<<10, 1<<20
 	s.startCluster()
@@ -202,4 +204,53 @@ func TestFullDiskEndsNoProcessThatCatchesUp(t *testing.T) {
 		}
 		m.disk.SetCapacity(0)
 	})
+}
+
+func TestExhaustedVolumeQuotaEndsNoProcess(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		stopWrites := s.startSmallDisks(1)
+		_, m, _ := s.getTargetMembers()
+		s.waitUntil(maxOutage, "a reserve", func() bool { return m.process.node.GetStats().DiskBytes >= 180<<10 })
+		process := m.process
+		m.hasDiskFault = true
+		m.disk.SetNoSpaceError(syscall.EDQUOT)
+		m.disk.SetCapacity(m.disk.UsedBytes())
+		s.runFor(time.Second)
+		stopWrites()
+		s.require(m.process == process, "%s has exited, expected it to wait for space", m.name)
+		m.disk.SetCapacity(0)
+		s.waitUntilHealthy()
+	})
+}
+
+func TestReceivedSnapshotTakesTheSpaceOfTheReserve(t *testing.T) {
+	const keyCount, valueBytes = 220, 1000
+	// The larger quota has room for two snapshots beside the reserve, but the file system has not.
+	for _, quotaBytes := range []int64{testDiskQuotaBytes, 100 * testDiskQuotaBytes} {
+		t.Run(fmt.Sprint(quotaBytes), func(t *testing.T) {
+			runWithTwoSeeds(t, func(s *simulation) {
+				s.config.diskQuotaBytes = quotaBytes
+				s.startSmallDisks(1)()
+				overwriteKeys := func(count int) {
+					for index := range count {
+						key := fmt.Appendf(nil, "{large}/%d", index%keyCount)
+						s.requireAnswer(s.clients[0], &api.Request{Operation: api.Operation_OPERATION_PUT, Key: key, Value: make([]byte, valueBytes)})
+					}
+				}
+				overwriteKeys(1000)
+				_, m, _ := s.getTargetMembers()
+				m.hasDiskFault = true
+				m.disk.SetCapacity(1)
+				overwriteKeys(3000)
+				s.isolate(&m.endpoint, maxOutage)
+				m.disk.SetCapacity(0)
+				s.runFor(maxOutage - time.Second)
+				// This holds the compacted log, the copy and the reserve, but no second copy.
+				m.disk.SetCapacity(m.disk.UsedBytes() + keyCount*valueBytes/4)
+				s.waitUntil(3*maxOutage, "a received snapshot", func() bool { return m.process.node.GetStats().SnapshotsInstalled > 0 })
+				s.waitUntilHealthy()
+				m.disk.SetCapacity(0)
+			})
+		})
+	}
 }
