@@ -43,6 +43,9 @@ func NewBuffers(maxBytes int64) *Buffers {
 	return &Buffers{maxBytes: maxBytes, bytesByIdentity: map[string]int64{}}
 }
 
+// GetMaxBytes returns the bound.
+func (b *Buffers) GetMaxBytes() int64 { return b.maxBytes }
+
 // GetTotalBytes returns the sum of all accounts.
 func (b *Buffers) GetTotalBytes() int64 {
 	b.mutex.Lock()

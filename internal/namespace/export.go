@@ -33,7 +33,7 @@ func (h *Handle) Export(ctx context.Context) (parts []*wire.NamespaceRestore, ve
 		}
 		parts, scan = append(parts, &wire.NamespaceRestore{Keys: page.Keys}), page.Remainder
 	}
-	listed, err := h.ListLeases(ctx)
+	listed, err := h.ListLeases(ctx, nil)
 	if err != nil {
 		return nil, 0, err
 	}

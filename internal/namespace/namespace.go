@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -134,25 +135,15 @@ func (h *Handle) KeepAlive(ctx context.Context, id int64) (*Result, error) {
 	return h.call(ctx, &api.Request{Operation: api.Operation_OPERATION_NAMESPACE_KEEP_ALIVE}, &wire.NamespaceLease{Id: id})
 }
 
-// Watch returns the events of the next whole revisions, and waits up to wait for one. The result can have no event.
+// Watch returns a page with the events of the next whole revisions, and waits up to wait for one. It can have no event.
+// If NextSequence is not 0, the page has only a part of the first revision, and the next call continues at that sequence.
 func (h *Handle) Watch(ctx context.Context, watch *wire.NamespaceWatch, wait time.Duration) (*Result, error) {
-	var events []*wire.NamespaceEvent
-	for watch = watch.CloneVT(); ; {
-		request := &api.Request{Operation: api.Operation_OPERATION_NAMESPACE_WATCH, WaitMs: uint32(wait.Milliseconds())}
-		result, err := h.call(ctx, request, watch)
-		if err != nil {
-			return result, err
-		}
-		if events = append(events, result.Events...); result.NextSequence != 0 && result.NextRevision == watch.FirstRevision {
-			watch.FirstSequence = result.NextSequence
-			continue
-		}
-		for len(events) > 0 && events[len(events)-1].Current.ModRevision == result.NextRevision {
-			events = events[:len(events)-1]
-		}
-		result.Events, result.NextSequence = events, 0
-		return result, nil
+	result, err := h.call(ctx, &api.Request{Operation: api.Operation_OPERATION_NAMESPACE_WATCH, WaitMs: uint32(wait.Milliseconds())}, watch)
+	if err == nil && result.NextRevision != watch.FirstRevision {
+		result.Events = slices.DeleteFunc(result.Events, func(event *wire.NamespaceEvent) bool { return event.Current.ModRevision == result.NextRevision })
+		result.NextSequence = 0
 	}
+	return result, err
 }
 
 // Scan returns the first keys of scan, and the remainder.
@@ -186,7 +177,8 @@ func (h *Handle) CompleteScans(ctx context.Context, result *wire.OperationResult
 }
 
 // ListLeases returns the ID and TTL of each lease that exists throughout the call, with the result of the last page.
-func (h *Handle) ListLeases(ctx context.Context) (*Result, error) {
+// Unless reserve is nil, it calls that with the number of leases in each page that another follows.
+func (h *Handle) ListLeases(ctx context.Context, reserve func(leaseCount int) error) (*Result, error) {
 	var leases []*wire.NamespaceLease
 	for firstID := int64(0); ; firstID = leases[len(leases)-1].Id + 1 {
 		result, err := h.Read(ctx, &wire.NamespaceRead{FirstLease: &firstID})
@@ -196,6 +188,11 @@ func (h *Handle) ListLeases(ctx context.Context) (*Result, error) {
 		if leases = append(leases, result.Leases...); !result.HasMoreLeases {
 			result.Leases = leases
 			return result, nil
+		}
+		if reserve != nil {
+			if err := reserve(len(result.Leases)); err != nil {
+				return nil, err
+			}
 		}
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
-
 	"github.com/epochkv/epochkv/internal/namespace"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -20,29 +18,12 @@ const (
 	feedRetryDelay = 100 * time.Millisecond
 	// maxQueuedBytes bounds the events that wait for one stream. A watch beyond it reads them from the owner instead.
 	maxQueuedBytes = 8 << 20
-	// eventOverheadBytes estimates the encoding of an event without its keys and values.
-	eventOverheadBytes = 64
+	// maxQueueAgeBytes bounds those of all streams, which share them: a queue is dropped once the feed has queued this
+	// much since its first event.
+	maxQueueAgeBytes = 3 * maxQueuedBytes
 )
 
 var allKeys = &wire.KeyRange{End: []byte{0}}
-
-// newEvent returns event with its previous state if withPrevious is set.
-func newEvent(event *wire.NamespaceEvent, withPrevious bool) *mvccpb.Event {
-	converted := &mvccpb.Event{Kv: newKeyValue(event.Current)}
-	if isDeletion(event) {
-		converted.Type = mvccpb.Event_DELETE
-	}
-	if withPrevious {
-		converted.PrevKv = newKeyValue(event.Previous)
-	}
-	return converted
-}
-
-func isDeletion(event *wire.NamespaceEvent) bool { return event.Current.Version == 0 }
-
-func estimateEventBytes(event *wire.NamespaceEvent) int {
-	return eventOverheadBytes + 2*len(event.Current.Key) + len(event.Current.Value) + len(event.Previous.GetValue())
-}
 
 // feed reads every event of one namespace with one long poll, and queues it for each of this server's watches that it
 // matches. The tenant's mutex guards it.
@@ -57,6 +38,8 @@ type feed struct {
 	// progressWaiters holds the streams that wait for nextRevision to rise.
 	progressWaiters map[*watchStream]bool
 	index           watchIndex
+	// queuedOffset is the size of all events that have been queued, and checkedOffset its value at the last search for old queues.
+	queuedOffset, checkedOffset int64
 	// err is set once the namespace is gone.
 	err error
 }
@@ -78,23 +61,45 @@ func (s *Server) joinFeedLocked(stream *watchStream, result *namespace.Result) {
 // run polls until the feed has no stream at the end of a poll.
 func (f *feed) run(ctx context.Context, nextRevision int64) {
 	for isNeeded := true; isNeeded && ctx.Err() == nil; {
-		wait := minFeedWait + feedPeriod - time.Duration(time.Now().Add(minFeedWait).UnixNano())%feedPeriod
-		pollContext, cancel := context.WithTimeout(ctx, wait+leaderTimeout)
-		watch := &wire.NamespaceWatch{Keys: allKeys, FirstRevision: nextRevision, AcceptsCompacted: true, NamespaceId: f.namespaceID}
-		result, err := f.tenant.watches.Watch(pollContext, watch, wait)
-		cancel()
-		if nextRevision, isNeeded = f.handlePoll(result, err); result == nil {
+		result, lacksPrevious, err := f.readRevisions(ctx, nextRevision)
+		if nextRevision, isNeeded = f.handlePoll(result, lacksPrevious, err); result == nil {
 			time.Sleep(feedRetryDelay)
 		}
 	}
 }
 
-func (f *feed) handlePoll(result *namespace.Result, err error) (nextRevision int64, isNeeded bool) {
+// readRevisions returns the events of the next whole revisions. The previous values of one revision can be as large as
+// the namespace, so it omits them once they exceed maxQueuedBytes.
+func (f *feed) readRevisions(ctx context.Context, firstRevision int64) (_ *namespace.Result, lacksPrevious bool, _ error) {
+	watch := &wire.NamespaceWatch{Keys: allKeys, FirstRevision: firstRevision, AcceptsCompacted: true, NamespaceId: f.namespaceID}
+	var events []*wire.NamespaceEvent
+	for byteCount := 0; ; {
+		wait := minFeedWait + feedPeriod - time.Duration(time.Now().Add(minFeedWait).UnixNano())%feedPeriod
+		pollContext, cancel := context.WithTimeout(ctx, wait+leaderTimeout)
+		result, err := f.tenant.watches.Watch(pollContext, watch, wait)
+		if cancel(); err != nil {
+			return result, false, err
+		}
+		for _, event := range result.Events {
+			if watch.OmitsPrevious {
+				event = &wire.NamespaceEvent{Current: event.Current.CloneVT()} // The page of an owner of release 0.4.0 has them still.
+			}
+			events, byteCount = append(events, event), byteCount+len(event.Previous.GetValue())
+		}
+		if result.NextSequence == 0 {
+			result.Events = events
+			return result, watch.OmitsPrevious, nil
+		}
+		watch.FirstSequence, watch.OmitsPrevious = result.NextSequence, byteCount > maxQueuedBytes
+	}
+}
+
+func (f *feed) handlePoll(result *namespace.Result, lacksPrevious bool, err error) (nextRevision int64, isNeeded bool) {
 	f.tenant.mutex.Lock()
 	defer f.tenant.mutex.Unlock()
 	switch {
 	case err == nil:
-		f.publishLocked(result)
+		f.publishLocked(result, lacksPrevious)
 	case result == nil:
 		for stream := range f.streams {
 			if stream.lacksLeader = stream.requiresLeader; stream.lacksLeader {
@@ -121,22 +126,53 @@ func (f *feed) handlePoll(result *namespace.Result, err error) (nextRevision int
 	return f.nextRevision, isNeeded
 }
 
-func (f *feed) publishLocked(result *namespace.Result) {
+// publishLocked queues the events of result. With lacksPrevious, a watch that needs previous states reads them from the owner.
+func (f *feed) publishLocked(result *namespace.Result, lacksPrevious bool) {
 	var overflowing []*watch
 	for _, event := range result.Events {
+		var plain, withPrevious *watchEvent
 		f.index.visitMatches(event.Current.Key, func(w *watch) {
-			if w.enqueueLocked(event) && w.stream.queuedBytes > maxQueuedBytes && !w.isOverflowing {
-				w.isOverflowing, overflowing = true, append(overflowing, w)
+			if w.isOverflowing || !w.selectsLocked(event) {
+				return
 			}
+			if w.request.PrevKv && lacksPrevious || w.stream.queuedBytes > maxQueuedBytes {
+				w.isOverflowing, overflowing = true, append(overflowing, w)
+				return
+			}
+			shared := &plain
+			if w.request.PrevKv {
+				shared = &withPrevious
+			}
+			if *shared == nil {
+				*shared = newWatchEvent(event, w.request.PrevKv)
+				(*shared).offset, f.queuedOffset = f.queuedOffset, f.queuedOffset+int64((*shared).byteCount)
+			}
+			w.enqueueLocked(*shared)
 		})
 	}
 	for _, w := range overflowing {
 		w.dropQueueLocked(result.NextRevision)
 	}
+	f.dropOldQueuesLocked(result.NextRevision)
 	result.Events = nil
 	f.nextRevision, f.lastResult = result.NextRevision, result
 	for stream := range f.progressWaiters {
 		stream.wake()
+	}
+}
+
+// dropOldQueuesLocked enforces maxQueueAgeBytes, once for each maxQueuedBytes of events.
+func (f *feed) dropOldQueuesLocked(queueRevision int64) {
+	if f.queuedOffset-f.checkedOffset < maxQueuedBytes {
+		return
+	}
+	f.checkedOffset = f.queuedOffset
+	for stream := range f.streams {
+		for _, w := range stream.watches {
+			if len(w.queue) > 0 && f.queuedOffset-w.queue[0].offset > maxQueueAgeBytes {
+				w.dropQueueLocked(queueRevision)
+			}
+		}
 	}
 }
 

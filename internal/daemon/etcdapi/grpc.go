@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -94,9 +95,13 @@ type countedStream struct {
 func (s *countedStream) Context() context.Context { return s.ctx }
 
 func (s *countedStream) SendMsg(message any) error {
-	encoded, err := gateway.EncodeCountedResponse(s.ctx, message.(proto.Message), true)
+	var encoded mem.Buffer
+	err := getCaller(s.ctx).encodeStreamResponse(s.ctx, message.(proto.Message), func() (err error) {
+		encoded, err = gateway.EncodeCountedResponse(s.ctx, message.(proto.Message), true)
+		return err
+	})
 	if err != nil {
-		return rpctypes.ErrGRPCTimeout // The client resumes its stream after this error.
+		return err
 	}
 	return s.ServerStream.SendMsg(encoded)
 }

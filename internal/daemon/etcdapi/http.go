@@ -206,16 +206,16 @@ func newUnaryRoute[Request, Response any](s *Server, method func(context.Context
 			writeError(writer, err)
 			return
 		}
-		defer s.holdResponse(httpRequest.Context(), controller, len(encoded))()
+		account := s.newResponseAccount(httpRequest.Context(), controller)
+		defer account.Close()
+		account.ForceResize(len(encoded))
 		writeJSON(writer, http.StatusOK, encoded)
 	}
 }
 
-// holdResponse counts a response toward the node's buffers until release. To make room, those end the write.
-func (s *Server) holdResponse(ctx context.Context, controller *http.ResponseController, byteCount int) (release func()) {
-	account := s.config.Buffers.NewAccount(getCaller(ctx).calls.Name(), func() { _ = controller.SetWriteDeadline(time.Now()) })
-	account.ForceResize(byteCount)
-	return account.Close
+// newResponseAccount returns the account of a response. To make room, the node's buffers end its write.
+func (s *Server) newResponseAccount(ctx context.Context, controller *http.ResponseController) *limiter.Account {
+	return s.config.Buffers.NewAccount(getCaller(ctx).calls.Name(), func() { _ = controller.SetWriteDeadline(time.Now()) })
 }
 
 // jsonStream implements messageStream. Each response is a line.
@@ -236,11 +236,18 @@ func (j *jsonStream[Request, Response]) Recv() (*Request, error) {
 }
 
 func (j *jsonStream[Request, Response]) Send(response *Response) error {
-	encoded, err := encodeMessage(any(response).(proto.Message))
+	var encoded json.RawMessage
+	message, account := any(response).(proto.Message), j.server.newResponseAccount(j.ctx, j.controller)
+	defer account.Close()
+	err := getCaller(j.ctx).encodeStreamResponse(j.ctx, message, func() (err error) {
+		if encoded == nil {
+			encoded, err = encodeMessage(message)
+		}
+		return errors.Join(err, account.Resize(len(encoded)))
+	})
 	if err != nil {
 		return err
 	}
-	defer j.server.holdResponse(j.ctx, j.controller, len(encoded))()
 	return j.writeLine(http.StatusOK, map[string]any{"result": encoded})
 }
 

@@ -133,14 +133,20 @@ func (s *Server) readTransaction(ctx context.Context, transaction *wire.Namespac
 	return nil, nil, rpctypes.ErrGRPCTimeout
 }
 
-// completeScans reads the pages that the owner has left out of result, within the node's bound on buffers.
+// completeScans reads the pages that the owner has left out of result.
 func (s *Server) completeScans(ctx context.Context, result *wire.OperationResult) error {
+	return s.readPages(ctx, func(ctx context.Context, reserve func(byteCount int) error) error {
+		return getCaller(ctx).calls.CompleteScans(ctx, result, reserve)
+	})
+}
+
+// readPages runs read, which counts each page toward the node's buffers with reserve.
+func (s *Server) readPages(ctx context.Context, read func(ctx context.Context, reserve func(byteCount int) error) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	handle, totalBytes := getCaller(ctx).calls, 0
-	account := s.config.Buffers.NewAccount(handle.Name(), cancel)
+	account, totalBytes := s.config.Buffers.NewAccount(getCaller(ctx).calls.Name(), cancel), 0
 	defer account.Close()
-	return handle.CompleteScans(ctx, result, func(byteCount int) error {
+	return read(ctx, func(byteCount int) error {
 		totalBytes += byteCount
 		if err := account.Resize(totalBytes); err != nil {
 			return fmt.Errorf("%w: %w", client.ErrTooManyRequests, err)

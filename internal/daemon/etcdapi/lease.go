@@ -14,8 +14,12 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// maxPendingKeepAliveCount bounds the keep-alives of one stream that wait for their commit.
-const maxPendingKeepAliveCount = 128
+const (
+	// maxPendingKeepAliveCount bounds the keep-alives of one stream that wait for their commit.
+	maxPendingKeepAliveCount = 128
+	// listedLeaseBytes estimates the memory of a lease in the owner's result and in the response.
+	listedLeaseBytes = 176
+)
 
 func isMissingLease(err error) bool {
 	return namespace.GetFailure(err) == wire.NamespaceFailure_NAMESPACE_FAILURE_NO_LEASE
@@ -59,7 +63,15 @@ func (s *Server) LeaseTimeToLive(ctx context.Context, request *etcdserverpb.Leas
 // LeaseLeases implements etcdserverpb.LeaseServer.
 func (s *Server) LeaseLeases(ctx context.Context, _ *etcdserverpb.LeaseLeasesRequest) (*etcdserverpb.LeaseLeasesResponse, error) {
 	t := getCaller(ctx).tenant
-	result, err := t.calls.ListLeases(ctx)
+	if err := t.pagedCalls.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer t.pagedCalls.Release(1)
+	var result *namespace.Result
+	err := s.readPages(ctx, func(ctx context.Context, reserve func(byteCount int) error) (err error) {
+		result, err = t.calls.ListLeases(ctx, func(leaseCount int) error { return reserve(leaseCount * listedLeaseBytes) })
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -69,12 +69,14 @@ type Server struct {
 	// Each namespace may take a part of each pool.
 	calls, callBytes, streams, watches limiter.Pool
 	counters                           counters
+	// largeCatchUps admits the watches that read a revision above maxQueuedBytes.
+	largeCatchUps *semaphore.Weighted
 }
 
 // New returns a Server. Its goroutines end with config.Stopping.
 func New(config Config) *Server {
 	s := &Server{
-		config: config, memberID: getMemberID(config.URL),
+		config: config, memberID: getMemberID(config.URL), largeCatchUps: semaphore.NewWeighted(1),
 		calls:     limiter.Pool{Unit: "etcd calls", MaxTotal: 1 << 15, MaxPerIdentity: 1 << 13},
 		callBytes: limiter.Pool{Unit: "bytes of etcd calls", MaxTotal: 256 << 20, MaxPerIdentity: 64 << 20},
 		streams:   limiter.Pool{Unit: "etcd streams", MaxTotal: 1 << 16, MaxPerIdentity: 1 << 15},
@@ -87,8 +89,8 @@ func New(config Config) *Server {
 // tenant is the state of one namespace in this server.
 type tenant struct {
 	// calls retries after an overload, keepAlives leaves that to the client, and watches sends the long polls.
-	calls, keepAlives, watches *namespace.Handle
-	pagedCalls                 *semaphore.Weighted
+	calls, keepAlives, watches      *namespace.Handle
+	pagedCalls, catchUps, encodings *semaphore.Weighted
 
 	// mutex guards feed, and all state of its streams and watches that the feed uses.
 	mutex sync.Mutex
@@ -101,6 +103,8 @@ type caller struct {
 	flow *pacedconn.Flow
 	// requiresLeader ends a stream while its namespace is unavailable.
 	requiresLeader bool
+	// afterEncoding, if not nil, is called once a response on the caller's stream is encoded, before its write can block.
+	afterEncoding func()
 }
 
 type callerKey struct{}
@@ -120,6 +124,8 @@ func (s *Server) withCaller(ctx context.Context, state *tls.ConnectionState, flo
 			keepAlives: namespace.NewHandle(s.config.Calls, name).WithLimit(),
 			watches:    namespace.NewHandle(s.config.Watches, name),
 			pagedCalls: semaphore.NewWeighted(maxPagedCallCount),
+			catchUps:   semaphore.NewWeighted(maxCatchUpCount),
+			encodings:  semaphore.NewWeighted(maxEncodingCount),
 		})
 	}
 	sender := &caller{tenant: stored.(*tenant), flow: flow}

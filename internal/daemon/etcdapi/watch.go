@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,15 +16,19 @@ type watch struct {
 	stream  *watchStream
 	request *etcdserverpb.WatchCreateRequest
 	keys    *wire.KeyRange
-	// hasSentEvents is cleared at each period of progress notifications. Only the stream's goroutine uses it.
+
+	// Only the stream's goroutine uses the next two fields.
+
+	// hasSentEvents is cleared at each period of progress notifications.
 	hasSentEvents bool
+	// hasLargeRevision is set while the watch is behind, and its next revision exceeds maxQueuedBytes.
+	hasLargeRevision bool
 
 	// The tenant's mutex guards the fields below.
 
 	// nextRevision is a revision below which the stream has taken all events.
 	nextRevision, queueRevision int64
-	queue                       []*wire.NamespaceEvent
-	queuedBytes                 int
+	queue                       []*watchEvent
 	// isDue is set while the watch is in stream.due, and isOverflowing while the feed is about to drop its queue.
 	isDue, isOverflowing bool
 }
@@ -38,17 +43,14 @@ func (w *watch) isFiltered(event *wire.NamespaceEvent) bool {
 	return slices.Contains(w.request.Filters, filter)
 }
 
-// enqueueLocked queues event if the watch selects it.
-func (w *watch) enqueueLocked(event *wire.NamespaceEvent) (isQueued bool) {
-	if event.Current.ModRevision < w.nextRevision || !w.keys.Contains(event.Current.Key) || w.isFiltered(event) {
-		return false
-	}
-	eventBytes := estimateEventBytes(event)
+func (w *watch) selectsLocked(event *wire.NamespaceEvent) bool {
+	return event.Current.ModRevision >= w.nextRevision && w.keys.Contains(event.Current.Key) && !w.isFiltered(event)
+}
+
+func (w *watch) enqueueLocked(event *watchEvent) {
 	w.queue = append(w.queue, event)
-	w.queuedBytes += eventBytes
-	w.stream.queuedBytes += eventBytes
+	w.stream.queuedBytes += event.byteCount
 	w.markDueLocked()
-	return true
 }
 
 func (w *watch) markDueLocked() {
@@ -58,17 +60,25 @@ func (w *watch) markDueLocked() {
 	}
 }
 
-func (w *watch) takeQueueLocked() []*wire.NamespaceEvent {
-	events := w.queue
-	w.stream.queuedBytes -= w.queuedBytes
-	w.queue, w.queuedBytes = nil, 0
-	return events
+// takeQueueLocked removes and returns the first whole revisions that have maxBytes, or all.
+func (w *watch) takeQueueLocked(maxBytes int) (events []*watchEvent, byteCount int) {
+	count := 0
+	for ; count < len(w.queue) && (byteCount < maxBytes || w.queue[count].getRevision() == w.queue[count-1].getRevision()); count++ {
+		byteCount += w.queue[count].byteCount
+	}
+	w.stream.queuedBytes -= byteCount
+	if count == len(w.queue) {
+		events, w.queue = w.queue, nil
+	} else {
+		events, w.queue = slices.Clone(w.queue[:count]), slices.Delete(w.queue, 0, count)
+	}
+	return events, byteCount
 }
 
 // dropQueueLocked makes the watch read its events below queueRevision from the owner.
 func (w *watch) dropQueueLocked(queueRevision int64) {
-	if events := w.takeQueueLocked(); !w.isBehindLocked() && len(events) > 0 {
-		w.nextRevision = events[0].Current.ModRevision
+	if events, _ := w.takeQueueLocked(math.MaxInt); !w.isBehindLocked() && len(events) > 0 {
+		w.nextRevision = events[0].getRevision()
 	} else if !w.isBehindLocked() {
 		w.nextRevision = max(w.nextRevision, w.stream.feed.nextRevision)
 	}

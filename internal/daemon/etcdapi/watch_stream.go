@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/epochkv/epochkv/internal/namespace"
@@ -24,6 +26,8 @@ const (
 	progressInterval = 5 * time.Second
 	// maxWatchResponseBytes ends a response at the next revision, or at once if the watch accepts fragments.
 	maxWatchResponseBytes = 1 << 20
+	// A stream takes no further queue once it has taken maxTakenBytes. While its write blocks, only queues can be dropped.
+	maxTakenBytes = 64 << 10
 )
 
 type watchMessages = messageStream[etcdserverpb.WatchRequest, etcdserverpb.WatchResponse]
@@ -120,7 +124,7 @@ func (s *watchStream) removeWatch(w *watch) {
 	defer s.mutex.Unlock()
 	delete(s.watches, w.id)
 	s.feed.index.remove(w)
-	w.takeQueueLocked()
+	w.takeQueueLocked(math.MaxInt)
 	if w.isDue {
 		s.due = slices.DeleteFunc(s.due, func(other *watch) bool { return other == w })
 	}
@@ -238,12 +242,18 @@ func (s *watchStream) newFeedHeaderLocked() *etcdserverpb.ResponseHeader {
 	return s.server.newHeader(s.tenant, s.feed.lastResult, s.feed.nextRevision-1)
 }
 
+// eventBatch holds the queued events that a watch has up to the revision in header.
+type eventBatch struct {
+	watch  *watch
+	events []*watchEvent
+	header *etcdserverpb.ResponseHeader
+}
+
 // dueWork is what a stream has to send, as of the revision in header.
 type dueWork struct {
-	header *etcdserverpb.ResponseHeader
-	// batches holds the queued events of the watches in current.
-	current, behind []*watch
-	batches         [][]*wire.NamespaceEvent
+	header  *etcdserverpb.ResponseHeader
+	batches []eventBatch
+	behind  []*watch
 	// progressIDs holds the IDs that get a progress response after the batches.
 	progressIDs []int64
 }
@@ -255,21 +265,34 @@ func (s *watchStream) takeDue(isProgressDue bool) (work dueWork, _ error) {
 		return work, rpctypes.ErrGRPCNoLeader
 	}
 	work.header = s.newFeedHeaderLocked()
-	for _, w := range s.due {
+	due, takenBytes := s.due, 0
+	for s.due = nil; len(due) > 0 && takenBytes < maxTakenBytes; due = due[1:] {
+		w := due[0]
 		if w.isDue = false; w.isBehindLocked() {
 			work.behind = append(work.behind, w)
 			continue
 		}
-		w.nextRevision = max(w.nextRevision, s.feed.nextRevision)
-		if events := w.takeQueueLocked(); len(events) > 0 {
-			work.current, work.batches, w.hasSentEvents = append(work.current, w), append(work.batches, events), true
+		events, byteCount := w.takeQueueLocked(maxWatchResponseBytes)
+		batch := eventBatch{w, events, work.header}
+		if len(w.queue) == 0 {
+			w.nextRevision = max(w.nextRevision, s.feed.nextRevision)
+		} else {
+			w.nextRevision = w.queue[0].getRevision()
+			batch.header = s.server.newHeader(s.tenant, s.feed.lastResult, w.nextRevision-1)
+			w.markDueLocked()
+		}
+		if takenBytes += byteCount; len(events) > 0 {
+			work.batches, w.hasSentEvents = append(work.batches, batch), true
 		}
 	}
-	s.due = nil
+	if len(due) > 0 {
+		s.due = append(due, s.due...)
+		s.wake()
+	}
 	if isProgressDue {
 		work.progressIDs = s.listQuietWatchesLocked()
 	}
-	if s.progressRevision != 0 && len(work.behind) == 0 && s.takeProgressRequestLocked() {
+	if s.progressRevision != 0 && len(work.behind)+len(s.due) == 0 && s.takeProgressRequestLocked() {
 		work.progressIDs = append(work.progressIDs, noWatchID)
 	}
 	return work, s.feed.err
@@ -277,7 +300,7 @@ func (s *watchStream) takeDue(isProgressDue bool) (work dueWork, _ error) {
 
 // mayReportProgressLocked is false for a watch that starts later. Its client would resume from the reported revision.
 func (w *watch) mayReportProgressLocked() bool {
-	return !w.isBehindLocked() && w.nextRevision <= w.stream.feed.nextRevision
+	return !w.isBehindLocked() && len(w.queue) == 0 && w.nextRevision <= w.stream.feed.nextRevision
 }
 
 // listQuietWatchesLocked returns the IDs of the watches that get a periodic notification, and starts the next period.
@@ -311,8 +334,9 @@ func (s *watchStream) takeProgressRequestLocked() (isAnswered bool) {
 // sendDue sends the queued events, then the progress responses, and then one page for each watch that is behind.
 func (s *watchStream) sendDue(ctx context.Context, isProgressDue bool) error {
 	work, err := s.takeDue(isProgressDue)
-	for index := 0; index < len(work.current) && err == nil; index++ {
-		err = s.sendEvents(work.current[index], work.batches[index], work.header)
+	for index := 0; index < len(work.batches) && err == nil; index++ {
+		batch := work.batches[index]
+		err = s.sendEvents(batch.watch, batch.events, batch.header)
 	}
 	for index := 0; index < len(work.progressIDs) && err == nil; index++ {
 		err = s.messages.Send(&etcdserverpb.WatchResponse{Header: work.header, WatchId: work.progressIDs[index]})
@@ -323,54 +347,34 @@ func (s *watchStream) sendDue(ctx context.Context, isProgressDue bool) error {
 	return err
 }
 
-// catchUp sends the next events of a watch that is behind, from the owner.
-func (s *watchStream) catchUp(ctx context.Context, w *watch) error {
-	s.mutex.Lock()
-	request := &wire.NamespaceWatch{Keys: w.keys, FirstRevision: w.nextRevision, NamespaceId: s.feed.namespaceID}
-	s.mutex.Unlock()
-	result, err := s.callOwner(ctx, func(ctx context.Context) (*namespace.Result, error) { return s.calls.Watch(ctx, request, 0) })
-	if namespace.GetFailure(err) == wire.NamespaceFailure_NAMESPACE_FAILURE_COMPACTED {
-		s.removeWatch(w)
-		s.wake() // A progress request can have waited for this watch.
-		return s.messages.Send(&etcdserverpb.WatchResponse{
-			Header: s.server.newHeader(s.tenant, result, 0), WatchId: w.id, Canceled: true, CompactRevision: result.Head.CompactRevision,
-		})
-	}
-	if err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	end := min(result.NextRevision, w.queueRevision)
-	w.nextRevision = end
-	w.markDueLocked()
-	s.mutex.Unlock()
-	events := slices.DeleteFunc(result.Events, func(event *wire.NamespaceEvent) bool {
-		return event.Current.ModRevision >= end || w.isFiltered(event)
-	})
-	return s.sendEvents(w, events, s.server.newHeader(s.tenant, result, end-1))
-}
-
 // sendEvents sends events, which are all that w has up to the revision in header.
-func (s *watchStream) sendEvents(w *watch, events []*wire.NamespaceEvent, header *etcdserverpb.ResponseHeader) error {
-	s.server.counters.eventCount.Add(uint64(len(events)))
-	response, responseBytes := &etcdserverpb.WatchResponse{Header: header, WatchId: w.id}, 0
+func (s *watchStream) sendEvents(w *watch, events []*watchEvent, header *etcdserverpb.ResponseHeader) error {
+	first, responseBytes := 0, 0
 	for index, event := range events {
-		response.Events = append(response.Events, newEvent(event, w.request.PrevKv))
-		responseBytes += estimateEventBytes(event)
-		if revision := event.Current.ModRevision; index+1 < len(events) {
-			isWithinRevision := events[index+1].Current.ModRevision == revision
+		responseBytes += event.byteCount
+		responseHeader, isWithinRevision := header, false
+		if revision := event.getRevision(); index+1 < len(events) {
+			isWithinRevision = events[index+1].getRevision() == revision
 			if responseBytes < maxWatchResponseBytes || isWithinRevision && !w.request.Fragment {
 				continue
 			}
-			response.Fragment = isWithinRevision
-			response.Header = &etcdserverpb.ResponseHeader{
+			responseHeader = &etcdserverpb.ResponseHeader{
 				ClusterId: header.ClusterId, MemberId: header.MemberId, RaftTerm: header.RaftTerm, Revision: revision,
 			}
 		}
-		if err := s.messages.Send(response); err != nil {
+		if err := s.sendResponse(w, events[first:index+1], responseHeader, isWithinRevision); err != nil {
 			return err
 		}
-		response, responseBytes = &etcdserverpb.WatchResponse{Header: header, WatchId: w.id}, 0
+		first, responseBytes = index+1, 0
 	}
 	return nil
+}
+
+func (s *watchStream) sendResponse(w *watch, events []*watchEvent, header *etcdserverpb.ResponseHeader, isFragment bool) error {
+	s.server.counters.eventCount.Add(uint64(len(events)))
+	response := &etcdserverpb.WatchResponse{Header: header, WatchId: w.id, Fragment: isFragment, Events: make([]*mvccpb.Event, len(events))}
+	for index, event := range events {
+		response.Events[index] = event.message
+	}
+	return s.messages.Send(response)
 }

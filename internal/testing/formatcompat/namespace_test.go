@@ -80,7 +80,7 @@ func readNamespace(t *testing.T, store *client.Client) (state namespaceState) {
 	result, err = handle.Watch(t.Context(), &wire.NamespaceWatch{Keys: allKeys, FirstRevision: state.Head.CompactRevision + 1}, 0)
 	check(t, err)
 	state.Events = result.Events
-	result, err = handle.ListLeases(t.Context())
+	result, err = handle.ListLeases(t.Context(), nil)
 	check(t, err)
 	for _, listed := range result.Leases {
 		described, err := handle.Read(t.Context(), &wire.NamespaceRead{Lease: &listed.Id, WithLeaseKeys: true})
