@@ -29,3 +29,4 @@ The same cluster served all calls after the loss of a node. So the attempt was d
 ## Outcome
 
 The test passes with the [health view](../health-view.md). The third member takes only as many partitions as it would own after the loss of a node, which needs no measurement of load. With three nodes, half of the partitions stay on two copies, where two thirds did.
+That remainder is open: `TestThreeNodesWithOneCutLinkKeepThreeCopies` is an expected failure.

@@ -15,10 +15,11 @@ import (
 var (
 	// markPatterns holds, by file extension, a pattern whose group is the name of a marked test.
 	markPatterns = map[string]*regexp.Regexp{
-		".go": regexp.MustCompile(`(?m)^func (\w+)\(.*\n(?:(?:\t.*)?\n)*?\t.*\bxfail\.Mark`),
-		".py": regexp.MustCompile(`(?m)^@expected_failure.*\n(?:.+\n)*?def (\w+)`),
+		".go":   regexp.MustCompile(`(?m)^func (\w+)\(.*\n(?:(?:\t.*)?\n)*?\t.*\bxfail\.Mark`),
+		".py":   regexp.MustCompile(`(?m)^@expected_failure.*\n(?:.+\n)*?def (\w+)`),
+		".java": regexp.MustCompile(`(?m)^    void (\w+)\(.*\n(?:(?:     .*)?\n)*?     .*\bKnownIssue\.expectSymptom`),
 	}
-	testNamePattern = regexp.MustCompile("`(Test\\w+|test_\\w+|verify --scenario [\\w-]+)`")
+	testNamePattern = regexp.MustCompile("`(Test\\w+|test_\\w+|\\w+Test\\.\\w+|verify --scenario [\\w-]+)`")
 )
 
 func listMarkedTests(t *testing.T, repository fs.FS) (names []string) {
@@ -27,12 +28,16 @@ func listMarkedTests(t *testing.T, repository fs.FS) (names []string) {
 			return fs.SkipDir
 		}
 		pattern := markPatterns[path.Ext(name)]
-		if err != nil || pattern == nil || !strings.Contains(entry.Name(), "test") {
+		if err != nil || pattern == nil || !strings.Contains(strings.ToLower(entry.Name()), "test") {
 			return err
 		}
 		content, err := fs.ReadFile(repository, name)
+		prefix := ""
+		if class, isJava := strings.CutSuffix(entry.Name(), ".java"); isJava {
+			prefix = class + "."
+		}
 		for _, match := range pattern.FindAllSubmatch(content, -1) {
-			names = append(names, string(match[1]))
+			names = append(names, prefix+string(match[1]))
 		}
 		return err
 	})

@@ -1,0 +1,55 @@
+package gateway_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
+)
+
+// startLingeringProxy returns the address of a proxy for one caller. Like haproxy without `option abortonclose`,
+// it keeps its connection to upstream open until a write to that caller fails.
+func startLingeringProxy(t *testing.T, upstream string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	node, err := net.Dial("tcp", upstream)
+	check(t, err)
+	t.Cleanup(func() { _ = errors.Join(listener.Close(), node.Close()) })
+	go func() {
+		if caller, err := listener.Accept(); err == nil {
+			go func() { _, _ = io.Copy(node, caller) }()
+			_, _ = io.Copy(caller, node)
+			_ = errors.Join(caller.Close(), node.Close())
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestWaiterThatGivesUpBehindHaproxyLeavesTheQueue(t *testing.T) {
+	issue := xfail.Mark(t)
+	cluster, _ := startCluster(t)
+	lease, err := cluster.Client.Lock(t.Context(), "k", client.LeaseOptions{TTL: time.Hour})
+	check(t, err)
+	caller, err := net.Dial("tcp", startLingeringProxy(t, cluster.GetHTTPAddress("n1")))
+	check(t, err)
+	const body = `{"key": "k", "holder": "next"}`
+	_, err = fmt.Fprintf(caller, "POST /v1/lock HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	check(t, err)
+	time.Sleep(500 * time.Millisecond)
+	check(t, caller.Close())
+	time.Sleep(500 * time.Millisecond)
+	check(t, lease.Release(t.Context()))
+	// On a busy machine, the node may not have read the request yet.
+	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if record, err := cluster.Client.Get(t.Context(), "k"); !errors.Is(err, client.ErrNotFound) {
+			check(t, err)
+			issue.Errorf("%q holds the lock after it has closed its connection, expected a free key", record.Holder)
+			return
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package io.github.epochkv;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A TCP relay to a node, which passes about 100 KB of requests a second on each connection. */
+final class SlowRelay {
+    final String address;
+    /** It counts the bytes toward the node. */
+    final AtomicLong sentBytes = new AtomicLong();
+    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+
+    SlowRelay(String nodeAddress) throws IOException {
+        address = "127.0.0.1:" + listener.getLocalPort();
+        startThread(() -> {
+            while (true) {
+                Socket client = listener.accept();
+                Socket node = new Socket(InetAddress.getLoopbackAddress(), Integer.parseInt(nodeAddress.split(":")[1]));
+                startThread(() -> node.getInputStream().transferTo(client.getOutputStream()));
+                startThread(() -> copyRequests(client, node));
+            }
+        });
+    }
+
+    void close() {
+        try {
+            listener.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Void copyRequests(Socket client, Socket node) throws IOException, InterruptedException {
+        try (client; node) {
+            byte[] buffer = new byte[2000];
+            int count = client.getInputStream().read(buffer);
+            while (count > 0 && !listener.isClosed()) {
+                node.getOutputStream().write(buffer, 0, count);
+                sentBytes.addAndGet(count);
+                Thread.sleep(20);
+                count = client.getInputStream().read(buffer);
+            }
+            return null;
+        }
+    }
+
+    /** An exception, as from a closed socket, only ends the thread. */
+    private static void startThread(Callable<?> task) {
+        Thread thread = new Thread(new FutureTask<>(task));
+        thread.setDaemon(true);
+        thread.start();
+    }
+}

@@ -1,0 +1,22 @@
+# The Java client rejects certificates with a byte order mark
+
+## Found by
+
+An independent test of ordinary use, by a model.
+
+## Symptom
+
+`build` throws "holds no valid identity".
+Trigger: `ca.crt` or `tls.crt` starts with that mark.
+
+## Cause
+
+`Credentials.parseCertificates` passes the mark to `CertificateFactory`.
+
+## Fix
+
+**Open.** Proposed: Remove it in `readFiles`.
+
+## Test
+
+`KnownIssuesTest.certificatesMayStartWithAByteOrderMark` is an expected failure.

@@ -1,0 +1,22 @@
+# A plain key under a group's prefix leaves shards unserved
+
+## Found by
+
+An independent test of ordinary use, by a model.
+
+## Symptom
+
+The `ShardOwner` of the recipes stops shards that nobody takes, also after the key has been deleted.
+Trigger: A key that is no session exists under the group's prefix during one `Balance`.
+
+## Cause
+
+`ListMembers` reports the key as a member without a name. The transfer to it fails after `Balance` has forgotten the handle, and the session keeps the lease.
+
+## Fix
+
+**Open.** Proposed: Skip records that are no sessions, and release a lease whose transfer has failed.
+
+## Test
+
+`TestPlainKeyUnderTheGroupsPrefixIsNoMember` is an expected failure.

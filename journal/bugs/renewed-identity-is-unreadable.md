@@ -1,0 +1,22 @@
+# After the manual's renewal of a certificate, a deployed node cannot start
+
+## Found by
+
+An independent test of ordinary use, by a model.
+
+## Symptom
+
+The node goes on serving, and exits with "tls.key: permission denied" at its next start.
+Trigger: Root moves the new files as in [security.md](../../docs/operations/security.md#renewal-and-revocation), and the node runs as the user `epochkv`.
+
+## Cause
+
+`mv` keeps root as the owner of a key with mode 0600.
+
+## Fix
+
+**Open.** Proposed: Use `install` on that page, also for the authority's replacement.
+
+## Test
+
+`TestRenewalOfACertificateInTheManualKeepsTheOwnerOfTheKey` is an expected failure. It only reads the commands.

@@ -1,0 +1,22 @@
+# A split and a move hide the end of a session
+
+## Found by
+
+An independent test of sessions, by a model.
+
+## Symptom
+
+The attached keys of an ended session stay held.
+Trigger: Nodes lack the whole map, as above 2,048 partitions. The session's partition splits and its half moves, while the key's node asks about sessions of the other half at least once a second.
+
+## Cause
+
+`unansweredSince` is indexed by the partition of the stale map. Each answer for the other half resets it, so the node never asks for the route.
+
+## Fix
+
+**Open.** Proposed: Let a node say that it does not serve the session's key, and query the route on that answer.
+
+## Test
+
+`TestEndedSessionFreesItsKeyAfterASplitAndAMove` is an expected failure.
