@@ -28,31 +28,12 @@ func (r *Request) IsWrite() bool {
 	}
 }
 
-// CanOverwrite reports whether the request, if it arrives late, can undo a write that has overtaken it.
-// A version condition excludes that. So does the token of a removal, since no later write needs that lease.
-func (r *Request) CanOverwrite() bool {
-	switch r.Operation {
-	case Operation_OPERATION_PUT:
-		return r.IfVersion == 0
-	case Operation_OPERATION_LEASE_RENEW:
-		return r.IfVersion == 0 && r.HasValue
-	case Operation_OPERATION_DELETE, Operation_OPERATION_LEASE_REVOKE:
-		return r.IfVersion == 0 && r.Token == 0
-	case Operation_OPERATION_FENCE_RESET:
-		return true
-	case Operation_OPERATION_TRANSACTION:
-		return r.Transaction.HasFence() || slices.ContainsFunc(r.Transaction.GetOperations(), r.Transaction.canOverwrite)
-	default:
-		return false
-	}
-}
+// GeneratedKeyPrefix starts an idempotency key that no caller has chosen, such as the one that a permit yields.
+const GeneratedKeyPrefix = "epochkv-permit/"
 
-func (t *Transaction) canOverwrite(operation *TransactionOperation) bool {
-	kind := operation.GetOperation()
-	return (kind == Operation_OPERATION_PUT || kind == Operation_OPERATION_DELETE && operation.GetToken() == 0) &&
-		!slices.ContainsFunc(t.Conditions, func(condition *Condition) bool {
-			return condition.GetVersion() != 0 && bytes.Equal(condition.GetKey(), operation.GetKey())
-		})
+// HasGeneratedKey reports whether the idempotency key stands for a request ID, so that a replayed success stays a success.
+func (r *Request) HasGeneratedKey() bool {
+	return bytes.HasPrefix(r.IdempotencyKey, []byte(GeneratedKeyPrefix))
 }
 
 // HasFence reports whether any condition is a fence.

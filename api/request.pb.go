@@ -175,8 +175,8 @@ type Request struct {
 	IdempotencyHash uint64 `protobuf:"fixed64,49,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
 	// lease_delay_ms is required in RAISE_VERSION and SHORTEN_LEASE_DELAY.
 	LeaseDelayMs *uint64 `protobuf:"varint,55,opt,name=lease_delay_ms,json=leaseDelayMs,proto3,oneof" json:"lease_delay_ms,omitempty"`
-	// is_ordered makes a write with an idempotency_key NEVER_APPLIED if one of its keys may have been written since
-	// seen_version. An owner of release 0.3.0 answers INVALID.
+	// is_ordered makes a write NEVER_APPLIED if one of its keys may have been written since seen_version. A node of release
+	// 0.4.0 answers INVALID, unless the write has an idempotency_key and would need a permit.
 	IsOrdered bool `protobuf:"varint,52,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
 	// is_immediate states that the holder of a LEASE_REVOKE is dead, so that the key is free at once.
 	IsImmediate bool `protobuf:"varint,56,opt,name=is_immediate,json=isImmediate,proto3" json:"is_immediate,omitempty"`

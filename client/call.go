@@ -34,10 +34,10 @@ type call struct {
 	callback     func(Result, error)
 	onResponse   func(*api.Response, error)
 	borrowsValue bool
-	// hasNewIdempotencyKey is true if no earlier call can have applied the write.
-	hasNewIdempotencyKey bool
-	done                 chan struct{}
-	next                 *call
+	// resolvedWrite is the write that checkEndedSession has replaced, or nil.
+	resolvedWrite *api.Request
+	done          chan struct{}
+	next          *call
 }
 
 // callPool is shared by all Clients, because a process can have thousands that are mostly idle.
@@ -58,13 +58,16 @@ func (c *Client) newCall() *call {
 	}
 	current.client, current.coreCall.Request, current.coreCall.Timeout = c, &current.request, c.requestTimeout
 	current.coreCall.ReturnsOverload, current.coreCall.CallerTimeout, current.callerDeadline = false, 0, 0
-	current.coreCall.MaxQueueDelay, current.hasNewIdempotencyKey = c.maxQueueDelay, false
+	current.coreCall.MaxQueueDelay = c.maxQueueDelay
 	return current
 }
 
 func (c *Client) newOperationCall(operation *Operation) *call {
 	current := c.newCall()
 	current.key, current.borrowsValue, current.err = operation.key, operation.borrowsValue, operation.fill(&current.request)
+	if operation.option.hasEndedSession || operation.option.sessionHandle.hasEnded() {
+		current.checkEndedSession()
+	}
 	return current
 }
 
@@ -90,8 +93,11 @@ func (c *call) start() {
 // HandleEnd implements clientcore.Handler.
 func (c *call) HandleEnd(result clientcore.Result) {
 	c.result = result
-	if result.Err != nil && !c.coreCall.ReturnsOverload && !c.hasNewIdempotencyKey {
+	if result.Err != nil && !c.coreCall.ReturnsOverload {
 		c.result.Err = clientcore.IncludeEarlierCalls(c.coreCall.Request, result)
+	}
+	if c.resolvedWrite != nil {
+		c.result.Err = convertResolution(c.resolvedWrite, c.result)
 	}
 	if result.Response != nil && latency.ShouldSample() {
 		latency.ClientQueue.Add(c.coreCall.GetQueueDelay())
@@ -180,7 +186,7 @@ func (c *call) recycle() clientcore.Result {
 		key = nil
 	}
 	c.request = api.Request{}
-	c.request.Key = key
+	c.request.Key, c.resolvedWrite = key, nil
 	c.client, c.key, c.err, c.result, c.callback = nil, "", nil, clientcore.Result{}, nil
 	callPool.Put(c)
 	return result
@@ -189,11 +195,7 @@ func (c *call) recycle() clientcore.Result {
 // Execute runs operation and waits for its result.
 func (c *Client) Execute(ctx context.Context, operation Operation) (Result, error) {
 	current := c.newOperationCall(&operation)
-	if c.ordersWrites && current.err == nil && current.request.CanOverwrite() {
-		defer current.recycle()
-		response, err := c.writeInOrder(ctx, &current.request)
-		return newResult(operation.key, response, ""), err
-	}
+	c.setOrder(&current.request)
 	current.run(ctx)
 	return current.takeResult()
 }

@@ -60,8 +60,8 @@ type Config struct {
 	// commands. It is off by default so that a service can start before its cluster. See journal/client-retries.md.
 	FailFast bool
 	// OrdersWrites keeps an unknown write from overwriting a later one even after the process has exited. It applies to
-	// Execute, Commit, the methods for one key and bulk removals, and suits short-lived commands. It is off by default because
-	// each such write then stores an idempotency key, and can starve on a contended key. See journal/write-order-audit.md.
+	// Execute, Commit, the methods for one key, those of a Lease and bulk removals, and suits short-lived commands. It is off by
+	// default because such a write can need a second round trip, and can starve on a contended key. See journal/write-order-audit.md.
 	OrdersWrites bool
 	// TCPOnly keeps all requests off UDP and uses no ticket, at the cost of a connection and a TLS handshake with each
 	// owner. A network that blocks UDP does not need it.
@@ -120,6 +120,7 @@ func New(config Config) (*Client, error) {
 			SingleConnection: config.SingleConnection,
 			FailsFast:        config.FailFast,
 			SharesValues:     config.SharesValues,
+			OrdersWrites:     config.OrdersWrites,
 		}),
 		identity:       own,
 		requestTimeout: cmp.Or(config.RequestTimeout, DefaultRequestTimeout),

@@ -88,6 +88,13 @@ func forwardResponses(upstream io.Reader, downstream io.Writer, isCut <-chan str
 // deliver sends that frame, and returns its response.
 func delayWrite(t *testing.T, cluster *epochkvtest.Cluster, config client.Config, write func(context.Context, *client.Client) error,
 ) (writer *client.Client, deliver func() *api.Response) {
+	return delayWriteOfProcess(t, cluster, config, config.OrdersWrites, write)
+}
+
+// delayWriteOfProcess is delayWrite for a process that exits after the cancellation if exits is true.
+func delayWriteOfProcess(t *testing.T, cluster *epochkvtest.Cluster, config client.Config, exits bool,
+	write func(context.Context, *client.Client) error,
+) (writer *client.Client, deliver func() *api.Response) {
 	cancelledCtx, cancel := context.WithCancel(t.Context())
 	hasEnded := make(chan struct{})
 	proxy := &delayingProxy{target: cluster.ListEndpoints()[0], marker: "delayed", deliveries: make(chan func() *api.Response, 1)}
@@ -99,8 +106,8 @@ func delayWrite(t *testing.T, cluster *epochkvtest.Cluster, config client.Config
 	writer = expectSuccess(client.New(config))(t)
 	t.Cleanup(func() { writer.Close() })
 	err := write(cancelledCtx, writer)
-	if config.OrdersWrites {
-		writer.Close() // Its process exits.
+	if exits {
+		writer.Close()
 	}
 	close(hasEnded)
 	expectError(t, err, client.ErrUnknown)

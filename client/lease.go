@@ -273,7 +273,7 @@ func (l *Lease) Put(ctx context.Context, key string, value []byte) (Result, erro
 
 // commit sends transaction to the cluster that has granted the lease.
 func (l *Lease) commit(ctx context.Context, transaction *Transaction) (*api.Response, error) {
-	return l.client.Do(ctx, &api.Request{
-		Operation: api.Operation_OPERATION_TRANSACTION, ClusterId: l.core.ClusterID(), Transaction: &transaction.message,
-	})
+	request := &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, ClusterId: l.core.ClusterID(), Transaction: &transaction.message}
+	l.client.setOrder(request)
+	return l.client.Do(ctx, request)
 }

@@ -11,7 +11,7 @@ import (
 // same kind have different values.
 type Option struct {
 	hasIfVersion, hasToken, hasIdempotencyKey bool
-	ifAbsent, isImmediate                     bool
+	ifAbsent, isImmediate, hasEndedSession    bool
 	// hasConflict is set if mergeOptions has found two values for one option.
 	hasConflict    bool
 	ifVersion      uint64
@@ -19,8 +19,10 @@ type Option struct {
 	idempotencyKey string
 	actor          string
 	session        sessionName
-	permitCount    uint32
-	isSession      bool
+	// sessionHandle is nil for the result of FindSession, which sets hasEndedSession instead.
+	sessionHandle *Session
+	permitCount   uint32
+	isSession     bool
 }
 
 // IfVersion makes a put, a delete or a renewal fail with ErrConditionFailed unless the key has that version.
@@ -68,10 +70,11 @@ func mergeOptions(merged Option, options []Option) Option {
 		}
 		if option.session != (sessionName{}) {
 			merged.hasConflict = merged.hasConflict || merged.session != (sessionName{}) && merged.session != option.session
-			merged.session = option.session
+			merged.session, merged.sessionHandle = option.session, cmp.Or(option.sessionHandle, merged.sessionHandle)
 		}
 		merged.permitCount, merged.isSession = cmp.Or(option.permitCount, merged.permitCount), merged.isSession || option.isSession
 		merged.actor = cmp.Or(option.actor, merged.actor)
+		merged.hasEndedSession = merged.hasEndedSession || option.hasEndedSession
 		merged.ifAbsent = merged.ifAbsent || option.ifAbsent
 		merged.isImmediate = merged.isImmediate || option.isImmediate
 	}

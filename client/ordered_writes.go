@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -16,34 +15,9 @@ import (
 // A Client resolves its unknown writes before its next ones, but a process that has exited resolves nothing. With
 // Config.OrdersWrites, the owner rejects a write that another has overtaken. See journal/write-order-audit.md.
 
-// writeInOrder is Do for a request that can overwrite. It repeats the request until no other write overtakes it.
-func (c *Client) writeInOrder(ctx context.Context, request *api.Request) (*api.Response, error) {
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.requestTimeout)
-		defer cancel()
-	}
-	callerKey := request.IdempotencyKey
-	if request.IsOrdered = true; callerKey == nil {
-		request.IdempotencyKey = []byte(rand.Text())
-	}
-	for overtakenCount := 0; ; overtakenCount++ {
-		current := c.newCall()
-		current.coreCall.Request, current.hasNewIdempotencyKey = request, callerKey == nil
-		current.run(ctx)
-		result := current.recycle()
-		switch response := result.Response; {
-		case response.GetStatus() == api.Status_STATUS_NEVER_APPLIED && response.IsSeenVersionStale:
-			// The next call has the seen version of this response.
-		case clientcore.IsOrderUnsupported(result.Err):
-			request.IsOrdered, request.IdempotencyKey = false, callerKey
-			return c.Do(ctx, request)
-		case response == nil && overtakenCount > 0:
-			return nil, fmt.Errorf("other writes of the key have overtaken %d attempts: %w", overtakenCount, result.Err)
-		default:
-			return response, result.Err
-		}
-	}
+// setOrder applies Config.OrdersWrites to request.
+func (c *Client) setOrder(request *api.Request) {
+	request.IsOrdered = c.ordersWrites && request.CanUndoWrite()
 }
 
 // endEarlierWrites precedes a bulk removal. It visits only the keys that exist, so no earlier write may create one later.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
+	"github.com/epochkv/epochkv/internal/validation"
 )
 
 // Session keeps any number of leases and records alive, in any partitions, with one renewal. When it expires, is closed
@@ -52,8 +53,43 @@ func (s *Session) SetValue(ctx context.Context, value []byte) (Result, error) {
 func (s *Session) Close(ctx context.Context) error { return s.lease.Release(ctx) }
 
 // InSession makes the record of a put or an acquisition end with session. A later put without it keeps the record for good.
+// Once the session has ended, the write fails with ErrLeaseLost. The repetition of an idempotency key still gets its outcome.
 func InSession(session *Session) Option {
-	return Option{session: sessionName{session.Key(), session.Token(), session.lease.ClusterID(), session.lease.core.GetSessionProof()}}
+	name := sessionName{session.Key(), session.Token(), session.lease.ClusterID(), session.lease.core.GetSessionProof()}
+	return Option{session: name, sessionHandle: session}
+}
+
+// hasEnded is false for nil.
+func (s *Session) hasEnded() bool { return s != nil && s.Err() != nil }
+
+var errEndedSession = fmt.Errorf("%w: the session of the write has ended", ErrLeaseLost)
+
+// checkEndedSession keeps the write from applying in a session that has ended, which the owner of its key cannot tell.
+// An earlier call may have used its idempotency key, so the call then resolves that key instead.
+func (c *call) checkEndedSession() {
+	request := c.coreCall.Request
+	switch {
+	case c.err != nil:
+	case len(request.IdempotencyKey) == 0:
+		c.err = errEndedSession
+	default:
+		c.resolvedWrite, c.coreCall.Request = request, &api.Request{
+			Operation: api.Operation_OPERATION_RESOLVE, Key: validation.GetRoutedKey(request),
+			ClusterId: request.ClusterId, IdempotencyKey: request.IdempotencyKey,
+		}
+	}
+}
+
+// convertResolution returns the error of write in an ended session, given the result of its RESOLVE.
+func convertResolution(write *api.Request, result clientcore.Result) error {
+	switch {
+	case errors.Is(result.Err, ErrNeverApplied):
+		return errEndedSession
+	case result.Err == nil && write.StartsTTL():
+		return fmt.Errorf("%w, and the call with this idempotency key applied at version %d", errEndedSession, result.Response.Version)
+	default:
+		return result.Err
+	}
 }
 
 type sessionName struct {
@@ -66,13 +102,14 @@ type sessionName struct {
 func AsSession() Option { return Option{isSession: true} }
 
 // FindSession returns InSession for the session with key and token, which another program can hold.
-// It fails with ErrLeaseLost unless that is a session now.
+// It fails with ErrLeaseLost unless that is a session now. The option is then that of an ended session.
 func (c *Client) FindSession(ctx context.Context, key string, token uint64) (Option, error) {
 	response, err := c.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(key), KeysOnly: true})
 	if errors.Is(err, ErrNotFound) || err == nil && (response.Token != token || !response.IsSession) {
 		err = fmt.Errorf("%w: key %q has no session with token %d", ErrLeaseLost, key, token)
 	}
-	return Option{session: sessionName{key, token, response.GetClusterId(), response.GetSessionProof()}}, err
+	name := sessionName{key, token, response.GetClusterId(), response.GetSessionProof()}
+	return Option{session: name, hasEndedSession: errors.Is(err, ErrLeaseLost)}, err
 }
 
 // ListSessions is ListLeases for the leases that are sessions.

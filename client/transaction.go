@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
@@ -15,6 +16,7 @@ type Transaction struct {
 	message api.Transaction
 	// clusterID is that of a session in the transaction, or 0.
 	clusterID uint64
+	sessions  []*Session
 	isInvalid bool
 }
 
@@ -89,6 +91,7 @@ func (t *Transaction) attachLast(session *Session) *Transaction {
 	if session != nil {
 		t.getLast().SessionKey, t.getLast().SessionToken = []byte(session.Key()), session.Token()
 		t.getLast().SessionProof, t.clusterID = session.lease.core.GetSessionProof(), session.lease.ClusterID()
+		t.sessions = append(t.sessions, session)
 	}
 	return t
 }
@@ -143,11 +146,14 @@ func (c *Client) Commit(ctx context.Context, transaction *Transaction, options .
 	if err := option.fill(request); err != nil {
 		return TransactionResult{}, err
 	}
-	send := c.Do
-	if c.ordersWrites && request.CanOverwrite() {
-		send = c.writeInOrder
+	c.setOrder(request)
+	current := c.newCall()
+	if current.coreCall.Request = request; slices.ContainsFunc(transaction.sessions, (*Session).hasEnded) {
+		current.checkEndedSession()
 	}
-	response, err := send(ctx, request)
+	current.run(ctx)
+	end := current.recycle()
+	response := end.Response
 	result := TransactionResult{
 		Version:         response.GetVersion(),
 		Epoch:           response.GetEpoch(),
@@ -157,7 +163,7 @@ func (c *Client) Commit(ctx context.Context, transaction *Transaction, options .
 	for index := range min(len(result.Records), len(transaction.message.Operations)) {
 		result.Records[index].Key = string(transaction.message.Operations[index].Key)
 	}
-	return result, err
+	return result, end.Err
 }
 
 func newRecords(messages []*api.Record) []Record {

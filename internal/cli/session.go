@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -53,6 +54,9 @@ func (g *globals) findSession(command *cobra.Command, flags sessionFlags) (optio
 	}
 	err := g.withClient(func(command *cobra.Command, store *client.Client, _ string) (err error) {
 		option, err = store.FindSession(command.Context(), flags.key, flags.token)
+		if errors.Is(err, client.ErrLeaseLost) && command.Flags().Changed("idempotency-key") {
+			return nil // The write tells whether an earlier command has applied it.
+		}
 		return err
 	})(command, nil)
 	return option, err

@@ -57,6 +57,9 @@ func (c *Core) FindCall(callID uint64) *Call { return c.calls.FindCall(callID) }
 // ListUnresolvedKeys returns the keys with prefix that an unknown write with an idempotency key may still write.
 func (c *Core) ListUnresolvedKeys(prefix string) []string { return c.calls.ListUnresolvedKeys(prefix) }
 
+// IsRejectedOrder reports whether response, which can be nil, is the rejection of is_ordered by a node of release 0.4.0.
+func IsRejectedOrder(response *api.Response) bool { return calls.IsRejectedOrder(response) }
+
 // IncludeEarlierCalls returns the error of result as it applies to the write that request names.
 func IncludeEarlierCalls(request *api.Request, result Result) error {
 	return calls.IncludeEarlierCalls(request, result)

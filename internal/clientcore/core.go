@@ -53,6 +53,8 @@ type Config struct {
 	FailsFast bool
 	// SharesValues gives the GETs that share a request one copy of a value above MinSharedValueBytes.
 	SharesValues bool
+	// OrdersWrites gives is_ordered to the values, releases and transfers of leases' handles.
+	OrdersWrites bool
 	// OnStart, if set, sees the start of every call, the Core's own included.
 	OnStart func(*api.Request)
 	// OnResult, if set, sees the end of every call, the Core's own included, before the call's Handler.
@@ -91,6 +93,7 @@ func New(host Host, config Config) *Core {
 		OnStart: config.OnStart, OnResult: config.OnResult,
 	})
 	c.leases = leases.New(c.scheduler, c.calls, c.router)
+	c.leases.OrdersWrites = config.OrdersWrites
 	c.calls.SetObserver(c.leases)
 	c.watches = watches.New(c.scheduler, c.calls, c.router, c.leases)
 	return c

@@ -151,8 +151,8 @@ func checkArguments(request *api.Request) *rejection {
 	if request.Operation == api.Operation_OPERATION_LEASE_RENEW && len(request.Value) > 0 && !request.HasValue {
 		return rejectAsInvalid("%v accepts a value only with has_value", request.Operation)
 	}
-	if request.IsOrdered && (len(request.IdempotencyKey) == 0 || !request.CanOverwrite()) {
-		return rejectAsInvalid("%v accepts is_ordered only with an idempotency key, and if it can replace or remove data", request.Operation)
+	if request.IsOrdered && !request.CanUndoWrite() {
+		return rejectAsInvalid("%v accepts is_ordered only if it can undo another write", request.Operation)
 	}
 	if err := request.CheckKnownFields(); err != nil {
 		return rejectAsInvalid("%v", err)

@@ -101,3 +101,24 @@ def test_transaction_moves_between_leases(client, key):
     assert client.claim(convert.key, holder="b").token > convert.token
     with pytest.raises(epochkv.LeaseLostError):
         client.resume_lease(convert.key, convert.token)
+
+
+SESSION_WRITES = {
+    "put": lambda client, key, session, name: client.put(key, b"", session=session, idempotency_key=name),
+    "commit": lambda client, key, session, name: (
+        client.commit(Transaction().put(key, b"", session=session), idempotency_key=name).version
+    ),
+}
+
+
+@pytest.mark.parametrize("write_name", SESSION_WRITES)
+def test_write_in_an_ended_session_only_repeats_its_outcome(client, key, write_name):
+    write = SESSION_WRITES[write_name]
+    with client.open_session(key + "session") as session:
+        version = write(client, key, session, "first")
+    live_version = client.put(key, b"live")
+    assert write(client, key, session, "first") == version
+    for name in "second", None:
+        with pytest.raises(epochkv.LeaseLostError):
+            write(client, key, session, name)
+    assert client.get(key).version == live_version

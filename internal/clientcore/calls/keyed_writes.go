@@ -16,27 +16,28 @@ import (
 
 // keyedWrite is an unresolved write with an idempotency key. It stands for all unknown calls with that key.
 type keyedWrite struct {
-	resolution  *api.Request
-	keys        []string
-	timer       scheduler.Timer
-	isResolving bool
+	resolution *api.Request
+	keys       []string
+	// undoneTokens is the write's ListUndoneTokens.
+	undoneTokens []uint64
+	timer        scheduler.Timer
+	isResolving  bool
 	// calls holds the writes that wait for the answer to resolution.
 	calls callSet
 }
 
-// needsOrder reports whether the order of call relative to a keyedWrite matters. A plain renewal replaces no data, and
-// the waiter of an idempotency key is meant to outlast its call. A proxy's callers order their own writes.
-func (c *Call) needsOrder() bool {
-	switch request := c.Request; request.Operation {
-	case api.Operation_OPERATION_RESOLVE, api.Operation_OPERATION_LOCK_REFRESH:
-		return false
-	case api.Operation_OPERATION_LEASE_RENEW:
-		return request.HasValue && !c.ReturnsOverload
-	case api.Operation_OPERATION_LOCK_ENQUEUE:
-		return !c.IsKeyed() && !c.ReturnsOverload
-	default:
-		return c.isWrite && !c.ReturnsOverload
+// needsResolution reports whether call, which has an idempotency key, is a keyedWrite while its outcome is unknown.
+// The waiter of an idempotency key is meant to outlast its call. A proxy's callers order their own writes.
+func (c *Call) needsResolution() bool {
+	return c.Request.CanUndoWrite() && !c.ReturnsOverload && (c.Request.Operation != api.Operation_OPERATION_LOCK_ENQUEUE || !c.IsKeyed())
+}
+
+// canUndo reports whether a late attempt of w can undo call, which shares a key with it.
+func (w *keyedWrite) canUndo(call *Call) bool {
+	if request := call.Request; request.Operation == api.Operation_OPERATION_LEASE_RENEW && !request.HasValue {
+		return !call.ReturnsOverload && (slices.Contains(w.undoneTokens, request.Token) || slices.Contains(w.undoneTokens, 0))
 	}
+	return call.needsResolution()
 }
 
 func (w *keyedWrite) isRepeatedBy(request *api.Request) bool {
@@ -66,18 +67,19 @@ func (e *Engine) addKeyedWrite(request *api.Request) {
 	if id.Key == "" {
 		return
 	}
-	added := &keyedWrite{resolution: id.NewResolveRequest()}
+	added := &keyedWrite{resolution: id.NewResolveRequest(), undoneTokens: request.ListUndoneTokens()}
 	added.resolution.Scope, added.resolution.IdempotencyKey = request.Scope, bytes.Clone(request.IdempotencyKey)
 	visitKeys(request, func(key []byte) { added.keys = append(added.keys, string(key)) })
 	for _, earlier := range e.listKeyedWrites(request) {
 		if earlier.isRepeatedBy(request) && !earlier.isResolving {
 			added.resolution.SeenVersion = max(added.resolution.SeenVersion, earlier.resolution.SeenVersion)
-			added.keys = append(added.keys, earlier.keys...)
+			added.keys, added.undoneTokens = append(added.keys, earlier.keys...), append(added.undoneTokens, earlier.undoneTokens...)
 			e.removeKeyedWrite(earlier)
 		}
 	}
 	slices.Sort(added.keys)
-	added.keys = slices.Compact(added.keys)
+	slices.Sort(added.undoneTokens)
+	added.keys, added.undoneTokens = slices.Compact(added.keys), slices.Compact(added.undoneTokens)
 	for _, key := range added.keys {
 		e.keyedWrites[key] = append(e.keyedWrites[key], added)
 	}
@@ -97,11 +99,11 @@ func (e *Engine) removeKeyedWrite(removed *keyedWrite) {
 
 // waitForKeyedWrites blocks call if it must follow a keyedWrite, and starts the resolution of all such writes.
 func (e *Engine) waitForKeyedWrites(call *Call) (isBlocked bool) {
-	if len(e.keyedWrites) == 0 || call.attemptCount > 0 || !call.needsOrder() {
+	if len(e.keyedWrites) == 0 || call.attemptCount > 0 || !call.isWrite {
 		return false
 	}
 	earlier := slices.DeleteFunc(e.listKeyedWrites(call.Request), func(write *keyedWrite) bool {
-		return write.isRepeatedBy(call.Request) && !write.isResolving
+		return !write.canUndo(call) || write.isRepeatedBy(call.Request) && !write.isResolving
 	})
 	if len(earlier) == 0 {
 		return false
@@ -129,7 +131,7 @@ func (e *Engine) resolveKeyedWrite(write *keyedWrite) {
 // settleKeyedWrite takes the owner's response to a call with an idempotency key. Late attempts replay its outcome,
 // except QUOTA_EXCEEDED, which a later attempt can replace.
 func (e *Engine) settleKeyedWrite(call *Call, response *api.Response) {
-	if !call.needsOrder() || !failure.IsOutcome(response.Status) || response.Status == api.Status_STATUS_QUOTA_EXCEEDED {
+	if !call.needsResolution() || !failure.IsOutcome(response.Status) || response.Status == api.Status_STATUS_QUOTA_EXCEEDED {
 		return
 	}
 	for _, write := range e.listKeyedWrites(call.Request) {

@@ -35,7 +35,9 @@ func (e *Engine) Start(call *Call) {
 		e.config.OnStart(request)
 	}
 	if request.Operation == api.Operation_OPERATION_RESOLVE {
-		call.isInDoubt = true // Only the owner's answer says anything about the original write.
+		// Only the owner's answer says anything about the original write. Without that write's seen version, the call
+		// takes one as a repetition of its idempotency key does.
+		call.isInDoubt = request.SeenVersion != 0 || !call.IsKeyed()
 	} else if call.isWrite {
 		e.assignRequestID(request)
 	}
@@ -99,7 +101,7 @@ func (e *Engine) fail(call *Call, cause error) {
 		if call.IsKeyed() && call.attemptCount > 0 && !call.ReturnsOverload {
 			e.outcomes.unknown.add(call.Request.IdempotencyKey, e.scheduler.Now())
 		}
-		if call.IsKeyed() && call.attemptCount > 0 && call.needsOrder() && !isAbandoned {
+		if call.IsKeyed() && call.attemptCount > 0 && call.needsResolution() && !isAbandoned {
 			e.addKeyedWrite(call.Request)
 		}
 		cause = unknown

@@ -69,7 +69,7 @@ func (e *Engine) handleRejection(call *Call, response *api.Response) {
 		if call.isWrite && call.isInDoubt {
 			// The rejection covers only this attempt.
 			e.fail(call, failure.DescribeRejection(call.target.Address, response))
-		} else {
+		} else if !e.adaptToEarlierOwner(call, response) {
 			e.finish(call, response, failure.GetStatusError(response.Status, response.Message))
 		}
 	}
@@ -95,6 +95,8 @@ func (e *Engine) handleOutcome(call *Call, response *api.Response, now time.Dura
 		route.seenVersionExpiry = now + maxSeenVersionAge
 	}
 	switch {
+	case call.isOvertaken(response):
+		e.restartWrite(call, errOvertaken)
 	case response.Status == api.Status_STATUS_HISTORY_LOST && call.isOutdated:
 		e.dispatch(call)
 	case response.Status == api.Status_STATUS_HISTORY_LOST && call.supersededCallID != 0 && now < call.redirectDeadline:

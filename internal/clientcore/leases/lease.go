@@ -98,7 +98,7 @@ func (l *Lease) SetValue(value []byte, timeout time.Duration, onDone func(calls.
 		return nil
 	}
 	request := l.newRequest(api.Operation_OPERATION_LEASE_RENEW)
-	request.Value, request.HasValue = value, true
+	request.Value, request.HasValue, request.IsOrdered = value, true, l.manager.OrdersWrites
 	return l.manager.calls.Do(request, timeout, func(result calls.Result) {
 		l.handleRenewal(result)
 		onDone(result)
@@ -120,6 +120,7 @@ func (l *Lease) Transfer(successor []byte, timeout time.Duration, onDone func(ca
 
 func (l *Lease) giveUp(request *api.Request, timeout time.Duration, onDone func(calls.Result)) *calls.Call {
 	l.endWith(failure.ErrLeaseReleased)
+	request.IsOrdered = l.manager.OrdersWrites
 	return l.manager.calls.Do(request, timeout, func(result calls.Result) {
 		if result.Err != nil && !isLeaseGone(result.Err) {
 			l.session.releaseLater(l.newRequest(api.Operation_OPERATION_LEASE_RELEASE))

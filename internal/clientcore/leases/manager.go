@@ -21,6 +21,9 @@ type Owners interface {
 
 // Manager holds the leases and lock waiters of one client. It implements calls.Observer.
 type Manager struct {
+	// OrdersWrites gives is_ordered to the values, releases and transfers of handles.
+	OrdersWrites bool
+
 	scheduler *scheduler.Scheduler
 	calls     calls.Caller
 	owners    Owners

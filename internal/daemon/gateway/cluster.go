@@ -51,6 +51,9 @@ type clusterChecker struct {
 	// hasVersion4 is set once the cluster has had that version. versionCheckedAt is a Unix time in seconds.
 	hasVersion4      atomic.Bool
 	versionCheckedAt atomic.Int64
+	// knownVersion is the cluster's version at the Unix time knownVersionTime, or 0.
+	knownVersion     atomic.Uint64
+	knownVersionTime atomic.Int64
 }
 
 // waitForName waits for the node's first registration, as long as a forwarded call would.
@@ -125,14 +128,19 @@ func (c *clusterChecker) setHeader(ctx context.Context) {
 	_ = grpc.SetHeader(ctx, c.name.Load().metadata) // It fails if scheduleHeader has sent it, or if the caller has gone.
 }
 
-// recordsActors reports whether every owner accepts api.Request.Actor.
-func (c *clusterChecker) recordsActors() bool {
-	if !c.hasVersion4.Load() {
-		if cluster, _ := c.getCluster(); cluster.Version >= ids.ClusterVersion4 {
-			c.hasVersion4.Store(true)
-		}
+// isBeforeVersion5 reports whether an owner may run release 0.4.0. It can be a second late. A node that has not registered
+// since its restart cannot tell, and assumes that none does.
+func (c *clusterChecker) isBeforeVersion5() bool {
+	version := ids.ClusterVersion(c.knownVersion.Load())
+	if version >= ids.ClusterVersion5 {
+		return false
 	}
-	return c.hasVersion4.Load()
+	if now := time.Now().Unix(); c.knownVersionTime.Swap(now) != now || version == 0 {
+		cluster, _ := c.getCluster()
+		version = max(version, cluster.Version)
+		c.knownVersion.Store(uint64(version))
+	}
+	return version != 0 && version < ids.ClusterVersion5
 }
 
 // omitsLargeValues reports whether every owner accepts api.Request.MaxValueBytes. It can be a second late.
@@ -140,6 +148,9 @@ func (c *clusterChecker) omitsLargeValues() bool {
 	if c.hasVersion4.Load() {
 		return true
 	}
-	now := time.Now().Unix()
-	return c.versionCheckedAt.Swap(now) != now && c.recordsActors()
+	if now := time.Now().Unix(); c.versionCheckedAt.Swap(now) != now {
+		cluster, _ := c.getCluster()
+		c.hasVersion4.Store(cluster.Version >= ids.ClusterVersion4)
+	}
+	return c.hasVersion4.Load()
 }

@@ -88,9 +88,6 @@ func authorize(ctx context.Context, request *api.Request) error {
 	if denial != nil {
 		return fmt.Errorf("%w: %s", client.ErrPermissionDenied, denial.Error())
 	}
-	if request.Actor != "" && !sender.gateway.cluster.recordsActors() {
-		request.Actor = ""
-	}
 	if err := sender.admitRequest(request); err != nil || !request.IsWrite() {
 		return err
 	}

@@ -49,23 +49,26 @@ func setLeaseFields(request *api.Request, message any) error {
 	return nil
 }
 
-// checkSessions rejects an authorized request that names something other than a session.
-// HTTP and gRPC have no session_proof, by which the owner of an attached key could tell.
+// checkSessions rejects an authorized request that names something other than a live session, unless an earlier call has
+// stored its outcome. HTTP and gRPC have no session_proof, by which the owner of an attached key could tell.
 func (s *service) checkSessions(ctx context.Context, request *api.Request) error {
-	err := s.checkSession(ctx, request, request.SessionKey, request.SessionToken)
+	err := s.checkSession(ctx, request.Scope, request.SessionKey, request.SessionToken)
 	for _, operation := range request.Transaction.GetOperations() {
 		if err == nil {
-			err = s.checkSession(ctx, request, operation.SessionKey, operation.SessionToken)
+			err = s.checkSession(ctx, request.Scope, operation.SessionKey, operation.SessionToken)
 		}
+	}
+	if errors.Is(err, client.ErrLeaseLost) && len(request.IdempotencyKey) > 0 {
+		return s.resolveInEndedSession(ctx, request, err)
 	}
 	return err
 }
 
-func (s *service) checkSession(ctx context.Context, request *api.Request, key []byte, token uint64) error {
+func (s *service) checkSession(ctx context.Context, scope uint64, key []byte, token uint64) error {
 	if len(key) == 0 || token == 0 {
 		return nil // The request has no session, or fails validation.
 	}
-	session, err := s.backend.TryDo(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: key, KeysOnly: true, Scope: request.Scope})
+	session, err := s.backend.TryDo(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: key, KeysOnly: true, Scope: scope})
 	switch {
 	case err != nil && !errors.Is(err, client.ErrNotFound):
 		return err
@@ -73,10 +76,29 @@ func (s *service) checkSession(ctx context.Context, request *api.Request, key []
 		return nil
 	case session.Token == token || token > session.CommitVersion:
 		return newInvalidError("key %.100q with token %d is no session: acquire it with is_session", key, token)
-	case len(request.IdempotencyKey) > 0 && (request.Transaction != nil || !request.StartsTTL()):
-		return nil // An earlier call may have written values. What this one attaches ends at once.
 	default:
 		return fmt.Errorf("%w: session %.100q with token %d has ended", client.ErrLeaseLost, key, token)
+	}
+}
+
+// resolveInEndedSession returns nil if request will only replay an outcome. Otherwise it ensures that no attempt of
+// request applies, and returns sessionErr.
+func (s *service) resolveInEndedSession(ctx context.Context, request *api.Request, sessionErr error) error {
+	outcome, err := s.backend.TryDo(ctx, &api.Request{
+		Operation: api.Operation_OPERATION_RESOLVE, Key: validation.GetRoutedKey(request),
+		Scope: request.Scope, IdempotencyKey: request.IdempotencyKey, SeenVersion: request.SeenVersion,
+	})
+	switch {
+	case !isDecision(outcome):
+		return err
+	case outcome.Status == api.Status_STATUS_NEVER_APPLIED, outcome.Status == api.Status_STATUS_QUOTA_EXCEEDED:
+		return sessionErr
+	case err == nil && request.Transaction == nil && request.StartsTTL() && !request.HasGeneratedKey():
+		result := toFailure(sessionErr) // The owner may not have removed the lease yet.
+		result.message.Current = newEntry(client.Record{Key: string(request.Key), Version: outcome.Version})
+		return result
+	default:
+		return nil
 	}
 }
 

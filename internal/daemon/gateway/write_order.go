@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -20,15 +21,14 @@ import (
 const (
 	// unorderedHeader is the HTTP header and gRPC metadata with which a caller waives that proof.
 	unorderedHeader = "Epochkv-Unordered"
-	// permitKeyPrefix starts the idempotency key that a permit yields.
-	permitKeyPrefix = "epochkv-permit/"
 )
 
 var (
 	errPermitRequired = errors.New("permit required")
 	errEarlierOwner   = errors.New("an owner runs release 0.3.0, which cannot check a permit: complete the upgrade, or send " +
 		unorderedHeader + ": true")
-	errForeignPermit = &client.UnknownError{Cause: fmt.Errorf(
+	errUnknownClusterVersion = errors.New("the node has not registered since its restart, and an owner runs release 0.4.0: try again")
+	errForeignPermit         = &client.UnknownError{Cause: fmt.Errorf(
 		"%w: the permit is from another cluster, where an earlier attempt may have applied: get a new one", client.ErrOutcomeExpired)}
 	errLostOutcome = &client.UnknownError{Cause: fmt.Errorf("%w: a restore has replaced the cluster that %s names, and a backup lacks "+
 		"later idempotency keys: send new writes with the ID in this response", client.ErrOutcomeExpired, clusterHeader)}
@@ -106,12 +106,13 @@ func (c *keyCall) applyProof(permitText string) error {
 	case hasKey && sender.mayRepeatLostOutcome:
 		return errLostOutcome
 	}
-	// A proxy's repetition of a conditional write that has applied would report a false condition.
-	needsKey := request.IfVersion != 0 && len(request.IdempotencyKey) == 0 && isRepeatableMethod(sender.httpMethod)
-	if needsKey {
-		missingProof = "a proxy can repeat a " + sender.httpMethod + ", and this one has neither an " + idempotencyHeader + " nor a permit"
+	needsProof := request.CanOverwrite()
+	if reason := c.explainNeedForIdentity(); reason != "" && len(request.IdempotencyKey) == 0 && !needsProof {
+		needsProof, missingProof = true, reason+", and it has neither an idempotency key nor a permit"
 	}
-	if !needsKey && !request.CanOverwrite() || sender.waiveOrder(permitText != "") {
+	// Any other write is ordered if it has a permit, once all owners can check that.
+	offersProof := !needsProof && request.SeenVersion != 0 && request.CanUndoWrite() && !sender.gateway.cluster.isBeforeVersion5()
+	if !needsProof && !offersProof || sender.waiveOrder(permitText != "") {
 		return nil
 	}
 	if request.SeenVersion == 0 {
@@ -120,6 +121,23 @@ func (c *keyCall) applyProof(permitText string) error {
 	request.IsOrdered = true
 	sender.gateway.config.WriteCounts.permit.Add(1)
 	return nil
+}
+
+// explainNeedForIdentity returns the reason for which the call's write must be told from its repetitions, or "".
+func (c *keyCall) explainNeedForIdentity() string {
+	request := c.request
+	isAttachedAcquisition := func(operation *api.TransactionOperation) bool {
+		return operation.IsAcquisition() && operation.SessionToken != 0
+	}
+	switch {
+	case request.IfVersion != 0 && isRepeatableMethod(c.sender.httpMethod):
+		return "a proxy can repeat this " + c.sender.httpMethod
+	case request.Operation == api.Operation_OPERATION_LEASE_ACQUIRE && request.SessionToken != 0,
+		slices.ContainsFunc(request.Transaction.GetOperations(), isAttachedAcquisition):
+		return "a late copy of this acquisition would hold its key until the session ends"
+	default:
+		return ""
+	}
 }
 
 // requireProof turns the call into a read, whose permit the rejection offers. An invalid write keeps its own rejection.
@@ -136,11 +154,19 @@ func (c *keyCall) requireProof(missingProof string) error {
 }
 
 // deriveIdempotencyKey includes the content of request. So if two different writes share a permit, the second does not
-// get the outcome of the first, and the owner's check orders them.
+// get the outcome of the first, and the owner's check orders them. Every node of every release must derive the same key, so
+// the content is a fixed list of the fields that the call and its sender's certificate determine.
 func deriveIdempotencyKey(source permit, request *api.Request) []byte {
-	encoded, _ := request.MarshalVT() // It fails for no request.
+	content := api.Request{
+		Operation: request.Operation, Key: request.Key, Value: request.Value, HasValue: request.HasValue, Token: request.Token,
+		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, Holder: request.Holder, TtlMs: request.TtlMs,
+		Transaction: request.Transaction, IsImmediate: request.IsImmediate, PermitCount: request.PermitCount, IsSession: request.IsSession,
+		SessionKey: request.SessionKey, SessionToken: request.SessionToken, SessionProof: request.SessionProof,
+		Scope: request.Scope, Actor: request.Actor,
+	}
+	encoded, _ := content.MarshalVT() // It fails for no request.
 	digest := xxh3.Hash128Seed(encoded, source.nonce).Bytes()
-	return fmt.Appendf(nil, "%s%016x%x", permitKeyPrefix, source.nonce, digest)
+	return fmt.Appendf(nil, "%s%016x%x", api.GeneratedKeyPrefix, source.nonce, digest)
 }
 
 // explainOrderFailure returns the error of the call, given that of its request and the permit of response.
@@ -151,8 +177,8 @@ func (c *keyCall) explainOrderFailure(response *api.Response, err error, permitT
 	case response.GetStatus() == api.Status_STATUS_NEVER_APPLIED && response.IsSeenVersionStale:
 		c.sender.gateway.config.WriteCounts.stalePermit.Add(1)
 		return c.newPermitError("the key may have been written since the permit was issued", permitText)
-	case c.request.IsOrdered && clientcore.IsOrderUnsupported(err):
-		return errEarlierOwner
+	case clientcore.IsRejectedOrder(response):
+		return errUnknownClusterVersion
 	default:
 		return err
 	}

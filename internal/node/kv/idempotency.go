@@ -50,7 +50,7 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 	case response.Status == api.Status_STATUS_OK && response.Token != 0:
 		e.revalidateLease(request, response)
 	case response.Status == api.Status_STATUS_OK && request.Transaction != nil && request.StartsTTL():
-		e.revalidateAcquisitions(request.Transaction, response)
+		e.revalidateAcquisitions(request, response)
 	}
 }
 
@@ -78,7 +78,7 @@ func (e *Evaluator) loadKeyedOutcome(request *api.Request, key records.Key, resp
 // The record's value is the marshaled response, and its token is the request's fingerprint, or 0 for a RESOLVE.
 // Its holder is the key of the lock if the response has the ticket of a waiter.
 func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.Key, fingerprint uint64, hasRecord bool, response *api.Response) {
-	if !e.hasReserve() && !getOperation(request.Operation).isBoundedByRecordCount {
+	if !e.hasReserve() && !e.isBoundedByRecordCount(request) {
 		rejectIdempotencyKey(response)
 		return
 	}
@@ -113,6 +113,28 @@ func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.
 	}
 }
 
+// isBoundedByRecordCount extends operation.isBoundedByRecordCount to a fence reset, and to a transaction that only deletes,
+// if some key exists and the absent ones add little to its outcome.
+func (e *Evaluator) isBoundedByRecordCount(request *api.Request) bool {
+	if request.Operation != api.Operation_OPERATION_TRANSACTION {
+		return request.Operation == api.Operation_OPERATION_FENCE_RESET || getOperation(request.Operation).isBoundedByRecordCount
+	}
+	hasRemoval, absentKeyBytes := false, 0
+	for index, operation := range request.Transaction.Operations {
+		if operation.Operation != api.Operation_OPERATION_DELETE {
+			return false
+		}
+		var current tailRecord
+		e.lookUp(records.Key{Name: operation.Key}, &current)
+		if current.exists() && validation.FindLastWrite(request.Transaction.Operations[:index], operation.Key) == nil {
+			hasRemoval = true
+		} else {
+			absentKeyBytes += len(operation.Key)
+		}
+	}
+	return hasRemoval && absentKeyBytes <= maxSmallResultBytes
+}
+
 func (e *Evaluator) isPastVersion(version uint64) bool {
 	return version != 0 && version <= uint64(e.store.version)
 }
@@ -127,6 +149,7 @@ func rejectIdempotencyKey(response *api.Response) {
 
 // revalidateLease makes a replayed success that names a lease true of the present. A repetition is a new call, from whose
 // start its caller counts the TTL. So it restarts the TTL, or fails if the lease has ended. See journal/replayed-leases.md.
+// With a generated key it succeeds even then, without a TTL, as the retry of a request ID does.
 func (e *Evaluator) revalidateLease(request *api.Request, response *api.Response) {
 	var lease tailRecord
 	e.lookUpLease(request.Key, response.Token, &lease)
@@ -135,14 +158,14 @@ func (e *Evaluator) revalidateLease(request *api.Request, response *api.Response
 		switch {
 		case !request.StartsTTL():
 		case e.mayOmitValue(&lease.Record):
-			e.restartTTL(&lease.Record)
+			e.repeatRenewal(&lease.Record)
 		default:
 			*response = api.Response{Status: api.Status_STATUS_OVERLOADED, Message: "the partition has too many uncommitted bytes"}
 		}
 		return
 	}
 	response.Holder, response.TtlMs = nil, 0
-	if request.StartsTTL() {
+	if request.StartsTTL() && !request.HasGeneratedKey() {
 		*response = api.Response{
 			Status: api.Status_STATUS_LEASE_LOST, Version: response.Version,
 			Message: fmt.Sprintf("the request with this idempotency key applied at version %d, and token %d has ended since",
@@ -152,14 +175,18 @@ func (e *Evaluator) revalidateLease(request *api.Request, response *api.Response
 }
 
 // revalidateAcquisitions is revalidateLease for the leases that transaction has acquired, whose token is its version.
-func (e *Evaluator) revalidateAcquisitions(transaction *api.Transaction, response *api.Response) {
+func (e *Evaluator) revalidateAcquisitions(request *api.Request, response *api.Response) {
 	var leases []tailRecord
-	for _, operation := range transaction.Operations {
+	for index, operation := range request.Transaction.Operations {
 		if !operation.IsAcquisition() {
 			continue
 		}
 		var lease tailRecord
 		if e.lookUp(records.Key{Name: operation.Key}, &lease); lease.Token != response.Version {
+			if request.HasGeneratedKey() {
+				response.Records[index].TtlMs = 0
+				continue
+			}
 			*response = api.Response{
 				Status: api.Status_STATUS_LEASE_LOST, Version: response.Version,
 				Message: fmt.Sprintf("the transaction with this idempotency key applied at version %d, and its lease of key %.200q has ended since",
@@ -174,8 +201,14 @@ func (e *Evaluator) revalidateAcquisitions(transaction *api.Transaction, respons
 		leases = append(leases, lease)
 	}
 	for index := range leases {
-		e.restartTTL(&leases[index].Record)
+		e.repeatRenewal(&leases[index].Record)
 	}
+}
+
+// repeatRenewal restarts the TTL of lease. That leaves no version, so a mark keeps an earlier release from undoing it.
+func (e *Evaluator) repeatRenewal(lease *records.Record) {
+	e.addMark(markRenewal, lease.Key.Name)
+	e.restartTTL(lease)
 }
 
 // getFingerprint returns a non-zero hash of the fields that determine the effect of a write.

@@ -48,6 +48,9 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 			seenVersion, e.store.evictionPoint, e.store.version)
 		return
 	}
+	if request.IsOrdered && e.rejectOvertakenWrite(request, response) {
+		return
+	}
 	e.execute(request, response)
 	if response.Status == api.Status_STATUS_OVERLOADED {
 		return

@@ -37,6 +37,8 @@ const (
 	markFenceReset
 	// markPrefixWrite is markWrite for every key with a prefix.
 	markPrefixWrite
+	// markRenewal is a renewal that has kept the lease's version.
+	markRenewal
 )
 
 // hashMark returns the index of a mark. A collision can only cause a rejection.
@@ -49,9 +51,12 @@ type markGeneration struct {
 	prefixLengths uint64
 }
 
-// renewalRun tells that a lease has had only plain renewals between two of its versions. They overwrite nothing, and
-// would otherwise starve a writer whose round trip exceeds their interval.
+// renewalRun tells that a lease has had only plain renewals between two of its versions. A write that cannot undo them
+// ignores them, because they would starve a writer whose round trip exceeds their interval.
 type renewalRun struct{ first, last ids.Version }
+
+// hashLease returns the index of a renewalRun. The holders of a shared key have one each.
+func hashLease(name []byte, token uint64) uint64 { return xxh3.HashSeed(name, token) }
 
 // markTable bounds the version of the last mark of each key from above.
 type markTable struct {
@@ -139,7 +144,7 @@ func (e *Evaluator) markExecutedWrite(request *api.Request, status api.Status, p
 	case hasFailed:
 		e.addMark(markWrite, request.Key)
 	case len(e.marks.renewalRuns) > 0 && isPlainRenewal(request):
-		hash := hashMark(markWrite, request.Key)
+		hash := hashLease(request.Key, request.Token)
 		if run := e.marks.renewalRuns[hash]; run.last == previousVersion {
 			e.marks.renewalRuns[hash] = renewalRun{run.first, e.getNextVersion()}
 		}
@@ -148,7 +153,7 @@ func (e *Evaluator) markExecutedWrite(request *api.Request, status api.Status, p
 
 func (e *Evaluator) markTransaction(transaction *api.Transaction, hasFailed bool) {
 	for _, operation := range transaction.Operations {
-		if operation.Operation == api.Operation_OPERATION_DELETE || hasFailed && operation.Operation == api.Operation_OPERATION_PUT {
+		if operation.Operation == api.Operation_OPERATION_DELETE || hasFailed && e.isMarkedByFailure(operation) {
 			e.addMark(markWrite, operation.Key)
 		}
 	}
@@ -157,6 +162,16 @@ func (e *Evaluator) markTransaction(transaction *api.Transaction, hasFailed bool
 			e.addMark(markFenceUse, condition.Key)
 		}
 	}
+}
+
+// isMarkedByFailure is false for a read, and for the acquisition of a candidate that finds its key held.
+func (e *Evaluator) isMarkedByFailure(operation *api.TransactionOperation) bool {
+	if !operation.IsAcquisition() {
+		return operation.Operation != api.Operation_OPERATION_GET
+	}
+	var current tailRecord
+	e.lookUp(records.Key{Name: operation.Key}, &current)
+	return !current.isLease() && !current.isShared()
 }
 
 // rejectOvertakenWrite answers an ordered write and returns true, if a write of one of its keys may follow its
@@ -178,13 +193,14 @@ func (e *Evaluator) rejectOvertakenWrite(request *api.Request, response *api.Res
 
 // findLastConflict returns an upper bound on the version of the last write that request must not overwrite.
 func (e *Evaluator) findLastConflict(request *api.Request) (lastVersion ids.Version) {
+	seenVersion := ids.Version(request.SeenVersion)
 	switch request.Operation {
 	case api.Operation_OPERATION_FENCE_RESET:
 		return e.marks.getVersion(markFenceUse, request.Key)
 	case api.Operation_OPERATION_TRANSACTION:
 		for _, operation := range request.Transaction.Operations {
 			if operation.Operation != api.Operation_OPERATION_GET {
-				lastVersion = max(lastVersion, e.findLastWrite(operation.Key, ids.Version(request.SeenVersion)))
+				lastVersion = max(lastVersion, e.findLastWrite(operation.Key, operation.Token, operation.CanUndoRenewal(), seenVersion))
 			}
 		}
 		for _, condition := range request.Transaction.Conditions {
@@ -194,19 +210,26 @@ func (e *Evaluator) findLastConflict(request *api.Request) (lastVersion ids.Vers
 		}
 		return lastVersion
 	default:
-		return e.findLastWrite(request.Key, ids.Version(request.SeenVersion))
+		return e.findLastWrite(request.Key, request.Token, request.CanUndoRenewal(), seenVersion)
 	}
 }
 
-// findLastWrite returns an upper bound on the version of the last write of the key name, other than a plain renewal.
-// If the key is a lease that has changed since seenVersion, it starts a renewalRun for the caller's next write.
-func (e *Evaluator) findLastWrite(name []byte, seenVersion ids.Version) ids.Version {
+// findLastWrite returns an upper bound on the version of the last write of the key name, or of its holder with token.
+// Unless includesRenewals, it ignores plain renewals: if the lease has changed since seenVersion, it starts a renewalRun for
+// the caller's next write.
+func (e *Evaluator) findLastWrite(name []byte, token uint64, includesRenewals bool, seenVersion ids.Version) ids.Version {
 	var current tailRecord
 	e.lookUp(records.Key{Name: name}, &current)
-	hash, version := hashMark(markWrite, name), current.Version
-	if run := e.marks.renewalRuns[hash]; run.last == version {
+	if holder := e.findHolder(&current, token); token != 0 && holder.exists() {
+		current = holder
+	}
+	hash, version := hashLease(name, current.Token), current.Version
+	switch run := e.marks.renewalRuns[hash]; {
+	case includesRenewals:
+		version = max(version, e.marks.getVersion(markRenewal, name))
+	case run.last == version:
 		version = run.first
-	} else if current.isLease() && version > seenVersion {
+	case current.isLease() && version > seenVersion:
 		if e.marks.makeRoom(e.now); e.marks.renewalRuns == nil {
 			e.marks.renewalRuns = map[uint64]renewalRun{}
 		}
@@ -227,8 +250,13 @@ func (e *Evaluator) isCertainToFail(request *api.Request) bool {
 	switch request.Operation {
 	case api.Operation_OPERATION_PUT, api.Operation_OPERATION_LEASE_RENEW:
 		return checkWrite(request, &current) != api.Status_STATUS_OK
-	case api.Operation_OPERATION_DELETE:
-		return !current.exists() || checkWrite(request, &current) != api.Status_STATUS_OK
+	case api.Operation_OPERATION_DELETE, api.Operation_OPERATION_LEASE_RELEASE:
+		// The release of a revoked lease fails, but frees its key.
+		revoked := e.findRevoked(request, &current)
+		isAcknowledgement := revoked.exists() && revoked.Token == request.Token
+		return !isAcknowledgement && (!current.exists() || checkWrite(request, &current) != api.Status_STATUS_OK)
+	case api.Operation_OPERATION_LEASE_ACQUIRE:
+		return current.exists() && !e.canJoin(&current, request.PermitCount) && !e.isExpired(&current)
 	default:
 		return false
 	}

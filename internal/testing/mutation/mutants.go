@@ -220,7 +220,7 @@ func listStateMutants() []mutant {
 		newMutant("renewed-grant-times-out",
 			substitution{"node/kv", " && record.Token == uint64(record.Version)", ""}).withScenario("exited-waiter"),
 		newMutant("repetition-keeps-deadline",
-			substitution{"node/kv", "e.restartTTL(&lease.Record)", ""}).withScenario("repeated-acquisition"),
+			substitution{"node/kv", "e.repeatRenewal(&lease.Record)", ""}).withScenario("repeated-acquisition"),
 		newMutant("repetition-skips-replicas",
 			insertAfter("node/kv", "{Name: applied.data}); slot != records.NoSlot", " && s.evaluator != nil"),
 		).withScenario("repeated-acquisition"),

@@ -29,10 +29,9 @@ class SessionHandle(Protocol):
 
 
 def attach_session(message: Request | TransactionOperation, session: SessionHandle) -> None:
-    """The owner of the key does not check that the session lasts, so its handle must be valid."""
+    """The owner of the key does not check that the session lasts, so the caller must check its handle."""
     if not hasattr(session, "close"):
         raise InvalidError(f"session is {session!r}: expected the result of open_session")
-    session.check_held()
     message.session_key, message.session_token = encode_key(session.key), session.token
     message.session_proof = session._session_proof
 

@@ -82,3 +82,8 @@ def reject_empty(**arguments: int | str | None) -> None:
     for name, value in arguments.items():
         if value is not None and not value:
             raise InvalidError(f"{name} must not be {value!r}")
+
+
+def include_earlier_calls(error: Error) -> OutcomeUnknownError:
+    """Returns the error of a write with an idempotency key, given one that describes only its latest call."""
+    return OutcomeUnknownError(f"an earlier call with this idempotency_key may have applied: {error}")

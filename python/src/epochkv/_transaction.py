@@ -93,8 +93,6 @@ class Transaction:
 
     def _build_request(self) -> tuple[Request, bool]:
         """Returns the request, and whether it is a write."""
-        for session in self._sessions:
-            session.check_held()
         request = Request(operation=protocol.OPERATION_TRANSACTION, transaction=self._message)
         conditions = request.transaction.conditions
         tokens = {condition.key: condition.token for condition in conditions if condition.token}

@@ -100,7 +100,10 @@ class Engine:
         """
         loop = self.loop
         if self.closed_error or loop is not asyncio.get_running_loop():
-            raise ClosedError(self.closed_error or "the client belongs to the event loop of its first call")
+            closed = ClosedError(self.closed_error or "the client belongs to the event loop of its first call")
+            if request.idempotency_key:
+                raise _errors.include_earlier_calls(closed) from closed
+            raise closed
         now = time.monotonic()
         future = _WriteFuture(loop=loop) if is_write else loop.create_future()
         call = Call(request, partition, is_write, now, timeout, future)
@@ -122,8 +125,7 @@ class Engine:
                 if call.unknown_count:
                     raise OutcomeUnknownError(f"the write may have applied: {error}") from error
                 if request.idempotency_key and not is_malformed:
-                    message = f"an earlier call with this idempotency_key may have applied: {error}"
-                    raise OutcomeUnknownError(message) from error
+                    raise _errors.include_earlier_calls(error) from error
             raise
         finally:
             if isinstance(future, _WriteFuture):

@@ -19,6 +19,12 @@ _IDEMPOTENCY_RETENTION_SECONDS = 600.0
 # A denied request is repeated once a second, until the write's outcome would have expired.
 _MAX_DENIAL_COUNT = 60
 _ACQUISITIONS = (protocol.OPERATION_LEASE_ACQUIRE, protocol.OPERATION_LOCK_ENQUEUE, protocol.OPERATION_LEASE_CLAIM)
+_LEASE_ENDS = (
+    protocol.OPERATION_DELETE,
+    protocol.OPERATION_LEASE_RELEASE,
+    protocol.OPERATION_LEASE_TRANSFER,
+    protocol.OPERATION_LEASE_REVOKE,
+)
 
 
 def is_plain_renewal(request: Request) -> bool:
@@ -29,11 +35,19 @@ def is_plain_renewal(request: Request) -> bool:
     )
 
 
+def _list_ended_tokens(request: Request) -> list[int]:
+    """Returns the tokens of the leases that request can end. A late attempt would undo their renewals."""
+    if request.operation in _LEASE_ENDS:
+        return [request.token]
+    return [write.token for write in request.transaction.operations if write.operation in _LEASE_ENDS]
+
+
 @dataclass(eq=False)
 class _Barrier:
     """That of a write with an idempotency key has no task at first, because its caller may still repeat it."""
 
     keys: list[bytes]
+    ended_tokens: list[int]
     resolution: Request | None = None
     task: asyncio.Task[None] | None = None
     timer: asyncio.TimerHandle | None = None
@@ -65,7 +79,7 @@ class UnresolvedWrites:
             seen_version=request.seen_version,
             idempotency_key=request.idempotency_key,
         )
-        barrier = self._add_barrier(keys, resolution)
+        barrier = self._add_barrier(keys, _list_ended_tokens(request), resolution)
         if not request.idempotency_key:
             self._start_task(barrier, self._resolve_write(resolution, request.operation in _ACQUISITIONS))
             return
@@ -95,17 +109,19 @@ class UnresolvedWrites:
 
     def give_back(self, key: bytes, cluster_id: int, ticket: int, token: int) -> None:
         """Cancels ticket, or else releases token, in the background. Later calls on key wait for that."""
-        self._start_task(self._add_barrier([key], None), self._give_back(key, cluster_id, ticket, token))
+        self._start_task(self._add_barrier([key], [token], None), self._give_back(key, cluster_id, ticket, token))
 
     def list_blocking_tasks(self, request: Request, is_write: bool) -> list[asyncio.Task[None]]:
         """Returns the tasks that must end before request is sent. It starts those of idempotency keys for a write."""
         if request.operation == protocol.OPERATION_LIST:
             keys = [key for key in self.barriers if key.startswith(request.key)]
-        elif request.operation in (protocol.OPERATION_WATCH, protocol.OPERATION_PROBE) or is_plain_renewal(request):
+        elif request.operation in (protocol.OPERATION_WATCH, protocol.OPERATION_PROBE):
             return []
         else:
             keys = list_keys(request)
         barriers = self._list_barriers(keys)
+        if is_plain_renewal(request):
+            barriers = {barrier for barrier in barriers if request.token and request.token in barrier.ended_tokens}
         for barrier in barriers:
             if is_write and not self._is_repeated(barrier, request):
                 self._start_resolution(barrier)
@@ -121,8 +137,8 @@ class UnresolvedWrites:
         idempotency_key = barrier.resolution.idempotency_key if barrier.resolution is not None else b""
         return barrier.task is None and b"" != idempotency_key == request.idempotency_key
 
-    def _add_barrier(self, keys: list[bytes], resolution: Request | None) -> _Barrier:
-        barrier = _Barrier(keys, resolution)
+    def _add_barrier(self, keys: list[bytes], ended_tokens: list[int], resolution: Request | None) -> _Barrier:
+        barrier = _Barrier(keys, ended_tokens, resolution)
         for key in keys:
             self.barriers.setdefault(key, []).append(barrier)
         return barrier

@@ -40,6 +40,7 @@ class Acquisition:
         self._session = session
         if session is not None and request.operation != protocol.OPERATION_LEASE_RENEW:
             attach_session(request, session)
+            session.check_held()
         if session is not None and session._caller.engine is not caller.engine:
             raise InvalidError(f"session {session.key!r} belongs to another client")
         self._start_time, self._timeout = read_clocks(), timeout

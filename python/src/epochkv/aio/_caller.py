@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+from collections.abc import Sequence
 
 from .. import _errors
+from .._arguments import SessionHandle
 from .._entry import decode_entry, decode_key
 from .._errors import Error
 from .._native.call import list_keys
@@ -53,6 +55,25 @@ class Caller:
         if response.status != protocol.STATUS_OK:
             await self._raise_failure(request, response)
         return response
+
+    async def write_in_sessions(self, request: Request, sessions: Sequence[SessionHandle]) -> Response:
+        """Like write. If a session has ended, it applies nothing, but an idempotency key still gets its outcome."""
+        try:
+            for session in sessions:
+                session.check_held()
+        except _errors.LeaseLostError:
+            if not request.idempotency_key or not (keys := list_keys(request)):
+                raise
+            resolution = Request(
+                operation=protocol.OPERATION_RESOLVE, key=keys[0], idempotency_key=request.idempotency_key
+            )
+            outcome = await self.engine.execute(resolution, self.timeout, is_write=True)
+            if outcome.status == protocol.STATUS_NEVER_APPLIED:
+                raise
+            if outcome.status == protocol.STATUS_QUOTA_EXCEEDED:  # A repetition would be evaluated again.
+                await self._raise_failure(request, outcome)
+            request.cluster_id = resolution.cluster_id
+        return await self.write(request)
 
     async def _raise_failure(self, request: Request, response: Response) -> None:
         status, transaction, key = response.status, request.transaction, request.key

@@ -112,7 +112,7 @@ class Client:
         request.value, request.if_absent = value, if_absent
         if session is not None:
             attach_session(request, session)
-        version: int = (await self._caller.write(request)).version
+        version: int = (await self._caller.write_in_sessions(request, [] if session is None else [session])).version
         self._caller.handles.observe_state(request.key, version, token or 0)
         return version
 
@@ -150,7 +150,9 @@ class Client:
                 handles.end_token(operation.key, operation.token, _OWN_RELEASE)
         if is_write:
             request.idempotency_key = encode_key(idempotency_key or "")
-        response = await (self._caller.write if is_write else self._caller.read)(request)
+            response = await self._caller.write_in_sessions(request, transaction._sessions)
+        else:
+            response = await self._caller.read(request)
         # A write's outcome can be a replay, which shows the keys as they were at its own version.
         version = response.version if is_write else response.commit_version
         for condition in request.transaction.conditions:

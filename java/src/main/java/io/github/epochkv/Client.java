@@ -275,7 +275,7 @@ public final class Client implements AutoCloseable {
     /** Runs converter on the event loop, after a success or a failure with acceptedCode. */
     <T> CompletableFuture<T> send(Request request, ErrorCode acceptedCode, Function<Call, T> converter) {
         Promise<T> promise = new Promise<>(engine);
-        if (admit(promise, request.hasPriority)) {
+        if (checkSessions(request, promise) && admit(promise, request.hasPriority)) {
             startCall(request, promise, call -> {
                 if (call.error == null || call.error.getCode() == acceptedCode) {
                     promise.succeed(converter.apply(call));
@@ -294,6 +294,18 @@ public final class Client implements AutoCloseable {
             promise.abortHandler = cause -> engine.cancel(call, cause);
             engine.start(call);
         });
+    }
+
+    /** Fails promise if a session of request has ended, which the owner of its key cannot tell. */
+    private static boolean checkSessions(Request request, Promise<?> promise) {
+        for (Session session : request.sessions) {
+            EpochKvException cause = session.lease.findEndCause();
+            if (cause != null) {
+                promise.fail(new EpochKvException(ErrorCode.LEASE_LOST, "the session \"" + session.getKey() + "\" has ended", cause));
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Fails promise if the client has too many operations. Renewals with a value may exceed the limit by a quarter. */

@@ -60,6 +60,8 @@ final class Request {
     boolean hasPriority;
     /** It is true if the response can be too large for packets. */
     boolean needsConnection;
+    /** The sessions to which the request attaches keys. */
+    List<Session> sessions = List.of();
     long token;
     long waitMillis;
     long afterVersion;
@@ -99,6 +101,7 @@ final class Request {
         if (session != null) {
             session.encodeName(arguments);
             clusterId = session.lease.clusterId;
+            sessions = List.of(session);
         }
         return this;
     }

@@ -30,6 +30,7 @@ public final class Transaction {
     private final List<Step> conditions = new ArrayList<>();
     private final List<Step> operations = new ArrayList<>();
     private boolean isWrite;
+    private final List<Session> sessions = new ArrayList<>();
     private long clusterId;
 
     /** A condition, whose operation is null, or an operation. fields lacks an operation's token. */
@@ -138,6 +139,7 @@ public final class Transaction {
         request.isWrite = isWrite;
         request.needsConnection = isWrite && operations.stream().anyMatch(operation -> operation.operation == Operation.GET);
         request.clusterId = clusterId;
+        request.sessions = List.copyOf(sessions);
         return request;
     }
 
@@ -157,6 +159,7 @@ public final class Transaction {
 
     private Encoder attach(Encoder fields, Session session) {
         session.encodeName(fields);
+        sessions.add(session);
         clusterId = session.lease.clusterId;
         return fields;
     }

@@ -118,6 +118,17 @@ class LeaseTest extends ClusterTestBase {
     }
 
     @Test
+    void writeInAnEndedSessionAppliesNothing() {
+        long version = client.put(key, "live").join();
+        Session session = client.openSession(Cluster.createKey(), LONG_TTL).join();
+        Transaction transaction = new Transaction().putInSession(key, new byte[1], session);
+        session.close();
+        assertFails(ErrorCode.LEASE_LOST, client.put(key, "ended", WriteOptions.defaults().inSession(session)));
+        assertFails(ErrorCode.LEASE_LOST, client.commit(transaction));
+        assertEquals(version, client.get(key).join().orElseThrow().getVersion());
+    }
+
+    @Test
     void laterHolderFencesAKeyOfAnotherTag() {
         String output = Cluster.createKey();
         Lease first = client.lock(key, LONG_TTL).join();

@@ -1,0 +1,81 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/epochkvtest"
+)
+
+func TestOrderedWritesOfALeaseDoNotOutliveTheirProcess(t *testing.T) {
+	t.Parallel()
+	cluster, value := epochkvtest.Start(t), []byte("delayed")
+	writes := map[string]func(context.Context, *client.Lease) error{
+		"Put": func(ctx context.Context, l *client.Lease) error { return getError(l.Put(ctx, l.Key()+"/out", value)) },
+		"PutFenced": func(ctx context.Context, l *client.Lease) error {
+			return getError(l.PutFenced(ctx, l.Key()+"/out", value))
+		},
+		"SetValue": func(ctx context.Context, l *client.Lease) error { return getError(l.SetValue(ctx, value)) },
+		"Transfer": func(ctx context.Context, l *client.Lease) error { return l.Transfer(ctx, "delayed") },
+	}
+	for name, write := range writes {
+		key := "{" + name + "}"
+		token := expectSuccess(cluster.Client.AcquireLease(t.Context(), key, "h", time.Hour, nil))(t).Token
+		_, deliver := delayWrite(t, cluster, client.Config{OrdersWrites: true}, func(ctx context.Context, writer *client.Client) error {
+			return write(ctx, expectSuccess(writer.ResumeLease(ctx, key, token, nil))(t))
+		})
+		next := expectSuccess(cluster.Client.ResumeLease(t.Context(), key, token, nil))(t)
+		if name != "Transfer" {
+			expectError(t, write(t.Context(), next), nil)
+		}
+		expectEqual(t, "status of the delayed "+name, deliver().GetStatus(), api.Status_STATUS_NEVER_APPLIED)
+	}
+}
+
+func TestUnknownWriteIsSettledAlikeWithAndWithoutOrdersWrites(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := epochkvtest.Start(t), t.Context()
+	for _, ordersWrites := range []bool{false, true} {
+		key := fmt.Sprint(ordersWrites)
+		var unknown *client.UnknownError
+		writer, deliver := delayWriteOfProcess(t, cluster, client.Config{OrdersWrites: ordersWrites}, false, func(ctx context.Context, writer *client.Client) error {
+			_, err := writer.Put(ctx, key, []byte("delayed"))
+			unknown, _ = errors.AsType[*client.UnknownError](err)
+			return err
+		})
+		expectError(t, getError(writer.Get(ctx, key)), client.ErrNotFound)
+		expectEqual(t, "status of the delayed attempt", deliver().GetStatus(), api.Status_STATUS_NEVER_APPLIED)
+		expectError(t, getError(writer.Resolve(ctx, unknown.Write)), client.ErrNeverApplied)
+	}
+}
+
+func TestWriteInAnEndedSessionOnlyRepeatsItsOutcome(t *testing.T) {
+	t.Parallel()
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	session := expectSuccess(store.OpenSession(ctx, "host", client.LeaseOptions{TTL: time.Hour}))(t)
+	inSession, once := client.InSession(session), client.WithIdempotencyKey("once")
+	transaction := client.NewTransaction().PutInSession("k", nil, session)
+	version := expectSuccess(store.Put(ctx, "k", nil, inSession, once))(t).Version
+	token := expectSuccess(store.AcquireLease(ctx, "job", "h", 0, nil, inSession, once))(t).Token
+	expectError(t, session.Close(ctx), nil)
+	live := expectSuccess(store.Put(ctx, "k", []byte("live")))(t)
+	found, err := store.FindSession(ctx, "host", session.Token())
+	expectError(t, err, client.ErrLeaseLost)
+
+	for _, ended := range []client.Option{inSession, found} {
+		expectError(t, getError(store.Put(ctx, "k", nil, ended)), client.ErrLeaseLost)
+		expectError(t, getError(store.Put(ctx, "k", nil, ended, client.WithIdempotencyKey("new"))), client.ErrLeaseLost)
+		expectEqual(t, "version of the repetition", expectSuccess(store.Put(ctx, "k", nil, ended, once))(t).Version, version)
+		repetition, err := store.AcquireLease(ctx, "job", "h", 0, nil, ended, once)
+		expectError(t, err, client.ErrLeaseLost)
+		expectEqual(t, "version of the acquisition", repetition.Version, token)
+	}
+	expectError(t, getError(store.Commit(ctx, transaction)), client.ErrLeaseLost)
+	expectError(t, getError(store.Commit(ctx, transaction, client.WithIdempotencyKey("transaction"))), client.ErrLeaseLost)
+	expectEqual(t, "version of the key", expectSuccess(store.Get(ctx, "k"))(t).Version, live.Version)
+}
