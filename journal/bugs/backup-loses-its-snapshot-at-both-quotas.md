@@ -19,4 +19,4 @@ The owner must keep each record that is replaced ahead of the reader, in a file 
 
 ## Test
 
-None. [The journal](../backup-stream.md) has the design.
+`TestBackupReadSurvivesOverwritesBeyondBothQuotas` is an expected failure. [The journal](../backup-stream.md) has the design.

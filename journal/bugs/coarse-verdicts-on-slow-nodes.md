@@ -11,7 +11,7 @@ Trigger: Two zones of two nodes each have a slow node, or a node stays slow.
 
 ## Cause
 
-The zone's case was seen once, and not traced. The return after a probation ends within 20 s, whatever load the node has failed at before.
+The zone's case was seen once on real processes, and the controller's model shows it too. It was not traced. The return after a probation ends within 20 s, whatever load the node has failed at before.
 
 ## Fix
 
@@ -19,4 +19,4 @@ The zone's case was seen once, and not traced. The return after a probation ends
 
 ## Test
 
-None. The journal has [the zone](../promise-record.md) and [the probation](../stragglers.md).
+`TestHealthyNodeKeepsItsPartitionsBesideSlowNodesInTwoZones` is an expected failure. The probation has none. The journal has [the zone](../promise-record.md) and [the probation](../stragglers.md).

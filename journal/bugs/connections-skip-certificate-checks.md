@@ -19,4 +19,4 @@ A resumption has no certificate, and the cluster key stands for the name. Python
 
 ## Test
 
-None. The journal has [the resumption](../ticket-review.md) and [the Python client](../python-client.md).
+`TestResumedSessionRequiresTheDialedName` is an expected failure. Python has none. The journal has [the resumption](../ticket-review.md) and [the Python client](../python-client.md).

@@ -19,4 +19,4 @@ A permit is valid only while its key is unchanged, and another write arrives wit
 
 ## Test
 
-None. [The journal](../write-order-audit.md) has the runs.
+`TestDistantWriterWithPermitsWinsAContendedKey` is an expected failure. [The journal](../write-order-audit.md) has the runs.

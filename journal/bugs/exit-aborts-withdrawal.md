@@ -19,4 +19,4 @@ A withdrawal needs up to two commits. The library waits for 500 ms and continues
 
 ## Test
 
-None. [The journal](../unreliable-tests.md) has the times.
+`TestCancelledLockReturnsAfterItsWithdrawalInAFailover` is an expected failure. [The journal](../unreliable-tests.md) has the times.

@@ -19,4 +19,4 @@ A node keeps each outcome for 11 minutes, because it does not learn that the cal
 
 ## Test
 
-None is marked. [The journal](../outcome-budget.md) has the tests of both limits.
+`TestImmediateRetryOfALargeTransactionHasItsOutcomeOnASmallNode` is an expected failure. The deletes have no expected failure. [The journal](../outcome-budget.md) has the tests of both limits.

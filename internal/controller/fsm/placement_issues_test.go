@@ -177,3 +177,22 @@ func TestPartitionServesIfTheLearnerAndAMemberFailAfterTheSealOfAMove(t *testing
 		issue.Errorf("the partition does not serve after 5 minutes, although two members of its active epoch run")
 	}
 }
+
+func TestHealthyNodeKeepsItsPartitionsBesideSlowNodesInTwoZones(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newCluster(t, clusterShape{nodeCount: 6, rackCount: 1, zoneCount: 3, partitionCount: 48})
+	for _, n := range c.nodes {
+		n.setSpeed(fast, 1000)
+	}
+	c.run(10 * time.Second)
+	for index, n := range c.nodes[:2] {
+		c.degradeLinks([]*modelNode{n}, c.nodes[index+1:], slowLink)
+		n.setSpeed(delayed, 1000)
+		c.run(15 * time.Second)
+	}
+	for _, n := range c.nodes[2:] {
+		if len(n.listOwned()) == 0 {
+			issue.Errorf("the healthy %s of %s owns no partition", n.name, n.zone)
+		}
+	}
+}
