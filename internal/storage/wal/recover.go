@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/storage/vfs"
@@ -73,8 +74,10 @@ func (r *Recovery) recoverLog(fs vfs.FS, isSelected func(data []byte) bool) erro
 			return err
 		}
 	}
+	// A recycled segment keeps its old records. A client that knew its sequence could store a value that passes for a frame.
+	log.segments.lastSequence = rand.Uint64N(maxInitialSequence)
 	if len(scans) > 0 {
-		log.segments.lastSequence = scans[len(scans)-1].sequence
+		log.segments.lastSequence = max(log.segments.lastSequence, scans[len(scans)-1].sequence)
 	}
 	var reusable, others []*segmentScan
 	for _, scan := range scans {

@@ -165,3 +165,29 @@ func FuzzScanSegment(f *testing.F) {
 		}
 	})
 }
+
+// Every sector of a record holds a frame for one of the next sequences that a count from 1 would reach.
+func TestFramesInRecycledRecordsAreNoDamage(t *testing.T) {
+	const sectorCount = 64
+	disk := vfs.NewMemory(rand.New(rand.NewPCG(1, 0)))
+	sectorBytes := disk.SectorBytes()
+	options, h := Options{SegmentBytes: int64((sectorCount + 1) * sectorBytes)}, &manualHost{}
+	log, _, err := Open(disk, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	forged := make(bytesMessage, sectorCount*sectorBytes)
+	for index := 1; index < sectorCount; index++ {
+		frameHeader{version: formatVersion, sequence: uint64(index)}.encode(forged[index*sectorBytes-frameHeaderBytes-recordHeaderBytes:])
+	}
+	for _, record := range append(slices.Repeat([]bytesMessage{forged}, 8), bytesMessage("last")) {
+		log.Release(log.Durable())
+		log.Append(record)
+		log.Flush(h, func() {})
+		h.runAllJobs()
+	}
+	disk.Restart()
+	if reopened, _, err := Open(disk, options); err != nil || reopened.Damage() != "" {
+		t.Errorf("error %v and damage %q, expected neither", err, reopened.Damage())
+	}
+}

@@ -14,6 +14,8 @@ import (
 
 const (
 	segmentPrefix = "wal-"
+	// maxInitialSequence bounds the random number above which Open continues the sequences.
+	maxInitialSequence = 1 << 62
 	// initialSegmentBytes is the size of the segment that Open pre-writes. It is small so that a start is quick.
 	initialSegmentBytes = 1 << 20
 	// lowSpaceDivisor gives the part of Options.SegmentBytes that a new segment has while space is low.
