@@ -27,10 +27,10 @@ signals sent to this process, and the descendants are killed when COMMAND exits.
 when a quarter of the TTL is left, and SIGKILL before the lease can expire, even if this process is stopped or
 killed. A revocation also causes SIGKILL. The exit status is then 3.
 
-The kernel kills the descendants even if all of lock's own processes are killed. For that, they are traced with
-ptrace, or run in a PID namespace where that is denied. A debugger needs --containment namespace. Setuid programs
-such as sudo work only if lock runs as root. Systems other than Linux need --containment none, under which a
-descendant can outlive the lease.
+The kernel kills the descendants even if all of lock's own processes are killed. For that, a seccomp filter reports
+each new process. Where that is denied, they are traced with ptrace, or run in a PID namespace. Only these two also
+cover a process that is being forked at that moment, and PID 1 of a namespace. Setuid programs such as sudo work only
+if lock runs as root. Systems other than Linux need --containment none, under which a descendant can outlive the lease.
 
 --timeout limits each request, not the wait for the lock; --wait limits that.`
 
@@ -84,7 +84,7 @@ func newLockCommand(g *globals) *cobra.Command {
 	command.Flags().StringVar(&flags.options.Holder, "holder", "", "name of the holder (default hostname:pid)")
 	command.Flags().BoolVar(&flags.isTry, "try", false, "exit with status 3 if the lock is held")
 	command.Flags().DurationVar(&flags.wait, "wait", 0, "exit with status 3 if the lock is still held after this time; 0 means never")
-	command.Flags().Var(&flags.containment, "containment", "how the kernel ends the descendants: auto, trace, namespace or none")
+	command.Flags().Var(&flags.containment, "containment", "how the kernel ends the descendants: auto, seccomp, trace, namespace or none")
 	command.MarkFlagsMutuallyExclusive("try", "wait")
 	return command
 }
@@ -104,8 +104,11 @@ func newLockSubprocessCommand() *cobra.Command {
 
 // isLockProcess reports whether arguments select lock or one of its subprocesses.
 func isLockProcess(arguments []string) bool {
+	if len(arguments) > 0 && (arguments[0] == "lock" || arguments[0] == lockexec.SubprocessArgument) {
+		return true
+	}
 	command, _, err := newRootCommand(&globals{}, os.LookupEnv).Find(arguments)
-	return err == nil && (command.Name() == "lock" || command.Name() == lockexec.SubprocessArgument)
+	return err == nil && command.Name() == "lock"
 }
 
 func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string, arguments []string) error {
@@ -146,7 +149,7 @@ func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string,
 	}
 	var result lockexec.Result
 	if received != nil {
-		result = lockexec.Result{Status: lockexec.GetSignalStatus(received.(syscall.Signal)), IsInterrupted: received == os.Interrupt}
+		result = lockexec.NewSignalResult(received.(syscall.Signal))
 		if !mayHoldLock(err) {
 			err = nil
 		}
@@ -234,9 +237,7 @@ func runUnderLease(command *cobra.Command, store *client.Client, lease *client.L
 		}
 	}
 	defer context.AfterFunc(lease.Context(), func() { handleLoss(context.Cause(lease.Context())) })()
-	if !lease.IsShared() { // The record of a shared key shows no token.
-		go watchForRevocation(ctx, store, lease, handleLoss)
-	}
+	go watchForRevocation(ctx, store, lease, handleLoss)
 	child := exec.Command(arguments[0], arguments[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	child.Env = getLockEnvironment(lease)
@@ -250,15 +251,4 @@ func runUnderLease(command *cobra.Command, store *client.Client, lease *client.L
 		err = fmt.Errorf("%w; %s are terminated", err, lockexec.Scope)
 	}
 	return result, withExitStatus(exitConditionFailed, fmt.Errorf("lock %q: %w", lease.Key(), err))
-}
-
-// watchForRevocation calls handleLoss when the key no longer has the token of lease. If the watch fails, the next renewal
-// still shows that, up to a quarter of the TTL later.
-func watchForRevocation(ctx context.Context, store *client.Client, lease *client.Lease, handleLoss func(cause error)) {
-	for holder, err := range store.NewElection(lease.Key()).Observe(ctx) {
-		if err == nil && holder.Token != lease.Token() {
-			handleLoss(fmt.Errorf("%w: token %d has been revoked or released", client.ErrLeaseLost, lease.Token()))
-			return
-		}
-	}
 }

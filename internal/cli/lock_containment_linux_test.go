@@ -1,10 +1,13 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // pidNamespaceWrapper runs the rest of a command line as PID 1.
@@ -28,14 +32,26 @@ func requireCommand(t *testing.T, script string) {
 
 // forEachContainment runs test with each mechanism that this machine permits.
 func forEachContainment(t *testing.T, test func(t *testing.T, containment string)) {
-	t.Run("trace", func(t *testing.T) {
+	for _, containment := range []string{"seccomp", "trace", "namespace"} {
+		t.Run(containment, func(t *testing.T) {
+			requireContainment(t, containment)
+			test(t, containment)
+		})
+	}
+}
+
+func requireContainment(t *testing.T, containment string) {
+	t.Helper()
+	switch containment {
+	case "seccomp":
+		if !canFilter() {
+			t.Skip("a seccomp listener is denied")
+		}
+	case "trace":
 		requireTracing(t)
-		test(t, "trace")
-	})
-	t.Run("namespace", func(t *testing.T) {
+	case "namespace":
 		requireCommand(t, pidNamespaceWrapper+"true")
-		test(t, "namespace")
-	})
+	}
 }
 
 func requireTracing(t *testing.T) {
@@ -101,25 +117,87 @@ func TestKernelKillsDescendantsThatAreForking(t *testing.T) {
 }
 
 func TestKernelKillsDescendantsOfANestedLock(t *testing.T) {
-	const script = `exec "$0" lock outer --ttl 1h -- sh -c '"$0" lock inner --ttl 1h --containment $1 -- \
-		sh -c "(setsid sleep 40 &); echo ready; sleep 40"; :' "$0" $1`
-	for _, containment := range []string{"trace", "none"} {
-		t.Run("outer is killed, inner has "+containment, func(t *testing.T) {
-			requireTracing(t)
-			process := newShell(t).startScript(script, containment)
-			killWithSupervisor(t, process.Process.Pid)
-			process.expectExit(t, -1, "")
+	const script = `exec "$0" lock outer --ttl 1h --containment $1 -- sh -c '"$0" lock inner --ttl 1h --containment $1 -- \
+		sh -c "(setsid sleep 40 &); echo ready; sleep 40"; :' "$0" $2`
+	for _, outer := range []string{"seccomp", "trace"} {
+		for _, inner := range []string{"seccomp", "trace", "none"} {
+			t.Run(outer+" is killed, inner has "+inner, func(t *testing.T) {
+				requireContainment(t, outer)
+				requireContainment(t, inner)
+				process := newShell(t).startScript(script, outer, inner)
+				killWithSupervisor(t, process.Process.Pid)
+				process.expectExit(t, -1, "")
+			})
+		}
+		t.Run("inner is killed, both have "+outer, func(t *testing.T) {
+			requireContainment(t, outer)
+			// The outer command lasts until no descendant of the inner one has the pipe open.
+			process := newShell(t).startScript(`export EPOCHKV_CONTAINMENT=$2; exec "$0" lock outer --ttl 1h -- sh -c "$1" "$0"`,
+				`sh -c 'echo $$; exec "$0" lock inner --ttl 1h -- sh -c "(setsid sleep 40 &); echo ready; sleep 40"' "$0" | cat`, outer)
+			process.readLine(t)
+			killWithSupervisor(t, parsePID(t, process.token))
+			process.expectExit(t, 0, "")
 		})
 	}
-	t.Run("inner is killed", func(t *testing.T) {
-		requireTracing(t)
-		// The outer command lasts until no descendant of the inner one has the pipe open.
-		process := newShell(t).startScript(`exec "$0" lock outer --ttl 1h -- sh -c "$1" "$0"`,
-			`sh -c 'echo $$; exec "$0" lock inner --ttl 1h -- sh -c "(setsid sleep 40 &); echo ready; sleep 40"' "$0" | cat`)
-		process.readLine(t)
-		killWithSupervisor(t, parsePID(t, process.token))
-		process.expectExit(t, 0, "")
+}
+
+func TestEndOfANestedLockSparesTheCommandOfAnother(t *testing.T) {
+	const script = `"$0" lock first -- sh -c 'echo ready; "$0" lock second -- true; sleep 0.2; echo kept' "$0" &
+		"$0" lock third -- true; wait`
+	newShell(t).startScript(`exec "$0" lock outer -- sh -c "$1" "$0"`, script).expectExit(t, 0, "kept\n")
+}
+
+func TestNestedCommandEndsBeforeNextHolderIfTheOuterSupervisorIsStopped(t *testing.T) {
+	for _, containment := range []string{"seccomp", "trace"} {
+		t.Run(containment, func(t *testing.T) {
+			requireContainment(t, containment)
+			s := newShell(t)
+			process := s.startScript(`export EPOCHKV_CONTAINMENT=$1
+				exec "$0" lock outer --ttl 1h -- "$0" lock inner --ttl 2s -- sh -c 'echo $$; exec sleep 40'`, containment)
+			supervisor := findChild(t, process.Process.Pid, "lock-supervisor")
+			sendSignal(t, listChildren(t, supervisor)[0], syscall.SIGSTOP)
+			time.Sleep(200 * time.Millisecond) // A traced process stops only once its tracer has passed the signal on.
+			sendSignal(t, supervisor, syscall.SIGSTOP)
+			if _, err := s.Client.Lock(t.Context(), "inner", client.LeaseOptions{}); err != nil {
+				t.Fatal(err)
+			}
+			expectExited(t, parsePID(t, process.token))
+			sendSignal(t, supervisor, syscall.SIGCONT)
+		})
+	}
+}
+
+// cloneScript creates a process with the flags $1 and without the C library, so that no filter reports it. It prints
+// a line after $2 seconds. If $3 is set, it then kills lock, whose PID is $3, and the supervisor.
+const cloneScript = `require "syscall.ph"; my ($flags, $delay, $lock) = @ARGV; my $supervisor = getppid; $| = 1;
+	if (syscall(SYS_clone(), hex $flags, 0, 0, 0, 0) == 0) {
+		select undef, undef, undef, $delay;
+		print "$$\n";
+		if ($lock) { kill "STOP", $lock; kill "KILL", $supervisor, $lock; sleep 1; print "survived\n"; exit }
+	}
+	sleep 40`
+
+func TestKernelKillsADescendantThatWasCreatedUntraced(t *testing.T) {
+	requireCommand(t, `perl -e 'require "syscall.ph"'`)
+	forEachContainment(t, func(t *testing.T, containment string) {
+		const untracedFlags = "0x800011" // CLONE_UNTRACED | SIGCHLD
+		process := newShell(t).startScript(`exec "$0" lock k --ttl 1h --containment $1 -- perl -e "$2" $3 2`, containment, cloneScript, untracedFlags)
+		killWithSupervisor(t, process.Process.Pid)
+		process.expectExit(t, -1, "")
 	})
+}
+
+func TestKernelKillsADescendantThatTheSupervisorHasNotSeen(t *testing.T) {
+	requireCommand(t, `perl -e 'require "syscall.ph"'`)
+	requireContainment(t, "seccomp")
+	process := newShell(t).startScript(`exec "$0" lock k --ttl 1h -- perl -e "$1" 0x11 0 $$`, cloneScript)
+	output, err := io.ReadAll(process.output)
+	_ = process.Wait() // It reports the signal.
+	if issue := xfail.MarkIntermittent(t); err != nil {
+		t.Fatal(err)
+	} else if len(output) > 0 {
+		issue.Errorf("output %q after the kill, expected none", output)
+	}
 }
 
 func TestDescendantThatLockMayNotSignalEndsBeforeNextHolder(t *testing.T) {
@@ -140,11 +218,15 @@ func TestDescendantThatLockMayNotSignalEndsBeforeNextHolder(t *testing.T) {
 	})
 }
 
-func TestTracedCommandSeesOtherProcessesAndCanBeStopped(t *testing.T) {
-	requireTracing(t)
+func TestCommandSeesOtherProcessesAndCanBeStopped(t *testing.T) {
 	const script = `echo ready; test /proc/self/ns/pid -ef /proc/$1/ns/pid && test /proc/self/ns/mnt -ef /proc/$1/ns/mnt && echo shared
 		sh -c 'kill -STOP $$; echo resumed' & sleep 0.2; echo stopped; while kill -CONT $! 2>/dev/null; do sleep 0.01; done`
-	newShell(t).startScript(`"$0" lock k -- sh -c "$1" sh $$`, script).expectExit(t, 0, "shared\nstopped\nresumed\n")
+	for _, containment := range []string{"seccomp", "trace"} {
+		t.Run(containment, func(t *testing.T) {
+			requireContainment(t, containment)
+			newShell(t).startScript(`"$0" lock k --containment $2 -- sh -c "$1" sh $$`, script, containment).expectExit(t, 0, "shared\nstopped\nresumed\n")
+		})
+	}
 }
 
 func TestCommandInANamespaceKeepsItsIDsAndGainsNoCapability(t *testing.T) {
@@ -154,37 +236,50 @@ func TestCommandInANamespaceKeepsItsIDsAndGainsNoCapability(t *testing.T) {
 	newShell(t).startScript(script).expectExit(t, 0, "")
 }
 
-// A process has at most one tracer, so lock may not trace under strace.
-func TestLockReportsDeniedTracing(t *testing.T) {
-	const tracer = "strace -f -o /dev/null -e trace=none "
-	for containment, test := range map[string]struct{ requirement, expectedAdvice, expectedOutput string }{
-		"trace": {tracer + "true", "--containment none", "status 126\n"},
-		"auto":  {tracer + pidNamespaceWrapper + "true", "--containment namespace", "parent 1\nstatus 0\n"},
+// A process has at most one tracer and one seccomp listener. Under a lock whose hard RLIMIT_LOCKS is finite, a nested
+// one cannot share that listener.
+func TestLockReportsDeniedMechanisms(t *testing.T) {
+	const tracer, listener = "strace -f -o /dev/null -e trace=none ", `"$0" lock outer -- setpriv --bounding-set -sys_resource prlimit --locks=100 `
+	for name, test := range map[string]struct{ wrapper, requirement, containment, expectedOutput string }{
+		"trace":             {tracer, tracer + "true", "trace", "--containment none.*\nstatus 126\n"},
+		"seccomp":           {listener, "true", "seccomp", "--containment none.*\nstatus 126\n"},
+		"auto to trace":     {listener, "true", "auto", "--containment trace\nparent \\d\\d+\nstatus 0\n"},
+		"auto to namespace": {listener + tracer, tracer + pidNamespaceWrapper + "true", "auto", "--containment namespace\nparent 1\nstatus 0\n"},
 	} {
-		t.Run(containment, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			requireCommand(t, test.requirement)
-			s := newShell(t)
-			process := s.startScript(tracer+`"$0" lock k --containment $1 -- sh -c 'echo parent $PPID' 2>&1; echo status $?`, containment)
-			if !strings.Contains(process.token, test.expectedAdvice) {
-				t.Errorf("message %q, expected %q", process.token, test.expectedAdvice)
+			if test.wrapper != tracer {
+				requireContainment(t, "seccomp")
+				requireTracing(t)
+				requireCommand(t, "setpriv --bounding-set -sys_resource true")
 			}
-			process.expectExit(t, 0, test.expectedOutput)
+			s := newShell(t)
+			process := s.startScript(test.wrapper+`"$0" lock k --containment $1 -- sh -c 'echo parent $PPID' 2>&1; echo status $?`, test.containment)
+			remainder, err := io.ReadAll(process.output)
+			output := process.token + string(remainder)
+			if err := errors.Join(err, process.Wait()); err != nil || !regexp.MustCompile(test.expectedOutput+"$").MatchString(output) {
+				t.Errorf("output %q and error %v, expected %q", output, err, test.expectedOutput)
+			}
 			s.run(4, "", "lease", "get", "k")
 		})
 	}
 }
 
 func TestLockWarnsThatASetuidProgramHasNoPrivilege(t *testing.T) {
-	requireTracing(t)
-	const withoutPrivilege = "setpriv --bounding-set -sys_ptrace,-setuid "
+	const withoutPrivilege = "setpriv --bounding-set -sys_admin,-sys_ptrace,-setuid "
 	program := filepath.Join(t.TempDir(), "id")
 	requireCommand(t, fmt.Sprintf(`install -m 4755 -o %[3]d "$(command -v id)" %[1]s && test $(%[2]s %[1]s -u) = %[3]d`,
 		program, withoutPrivilege, os.Getuid()+1))
-	process := newShell(t).startScript(withoutPrivilege+`"$0" lock k -- "$1" 2>&1 >/dev/null`, program)
-	if expected := fmt.Sprintf("%q runs without its setuid", program); !strings.Contains(process.token, expected) {
-		t.Errorf("output %q, expected %q", process.token, expected)
+	for _, containment := range []string{"seccomp", "trace"} {
+		t.Run(containment, func(t *testing.T) {
+			requireContainment(t, containment)
+			process := newShell(t).startScript(withoutPrivilege+`"$0" lock k --containment $2 -- "$1" 2>&1 >/dev/null`, program, containment)
+			if expected := fmt.Sprintf("%q runs without its setuid", program); !strings.Contains(process.token, expected) {
+				t.Errorf("output %q, expected %q", process.token, expected)
+			}
+			process.expectExit(t, 0, "")
+		})
 	}
-	process.expectExit(t, 0, "")
 }
 
 func TestLockAsPID1ReapsOtherOrphans(t *testing.T) {

@@ -63,3 +63,16 @@ func TestLockRejectsInvalidSharing(t *testing.T) {
 	s.expectMatch(2, "lock k --permits -1 -- true", "expected 1 to")
 	s.expectMatch(2, "lock k --permits 2 --shared -- true", "permits.*shared")
 }
+
+func TestReleaseEndsTheCommandOfThatHolderWithoutRenewal(t *testing.T) {
+	s := newShell(t)
+	for _, sharing := range []string{"--shared", "--permits 2"} {
+		kept, released := s.startSharingLock(sharing+" --ttl 1h"), s.startSharingLock(sharing+" --ttl 1h")
+		s.expectMatch(0, "lease release k --token "+released.token, "version")
+		released.expectExit(t, 3, "")
+		next := s.startSharingLock(sharing + " --ttl 1h")
+		s.expectMatch(0, "lease revoke k --immediate --lease-token "+next.token, "version")
+		next.expectExit(t, 3, "")
+		kept.terminate(t)
+	}
+}

@@ -35,10 +35,19 @@ var canTrace = sync.OnceValue(func() bool {
 	return true
 })
 
+// canFilter reports whether the starter of a lock may install its seccomp listener on this machine.
+var canFilter = sync.OnceValue(func() bool {
+	// The starter writes the reason for a denial to the descriptor, and otherwise exits because that is no socket.
+	denial, err := exec.Command(os.Args[0], "lock-subprocess", "lock-starter", "seccomp", "1").Output()
+	return err == nil && len(denial) == 0
+})
+
 // getLockEnvironment never lets lock select a PID namespace, because tests signal the PIDs that their scripts print.
 func (s *shell) getLockEnvironment() []string {
 	containment := "none"
-	if canTrace() {
+	if canFilter() {
+		containment = "seccomp"
+	} else if canTrace() {
 		containment = "trace"
 	}
 	return append(os.Environ(), "EPOCHKV_ENDPOINTS="+s.environment["EPOCHKV_ENDPOINTS"], "EPOCHKV_CONTAINMENT="+containment)
@@ -48,6 +57,23 @@ func (s *shell) getLockEnvironment() []string {
 func (s *shell) startLock(ttl, script string) *lockProcess {
 	s.t.Helper()
 	return s.startLockProcess(exec.CommandContext(s.t.Context(), os.Args[0], "lock", "k", "--ttl", ttl, "--", "sh", "-c", script))
+}
+
+// newErrorLog returns a file that becomes part of the output of t. Some tests provoke errors, which would otherwise
+// appear beside the failure of another test. With a pipe, Cmd.Wait would wait for all descendants.
+func newErrorLog(t *testing.T) *os.File {
+	t.Helper()
+	file, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		file.Close()
+		if content, _ := os.ReadFile(file.Name()); len(content) > 0 {
+			t.Logf("standard error: %s", content)
+		}
+	})
+	return file
 }
 
 // startLockProcess returns once command has printed a line.
@@ -60,7 +86,7 @@ func (s *shell) startLockProcess(command *exec.Cmd) *lockProcess {
 	defer writer.Close()
 	s.t.Cleanup(func() { reader.Close() })
 	command.Env = s.getLockEnvironment()
-	command.Stdout, command.Stderr = writer, os.Stderr
+	command.Stdout, command.Stderr = writer, newErrorLog(s.t)
 	if err := errors.Join(command.Start(), reader.SetDeadline(time.Now().Add(30*time.Second))); err != nil {
 		s.t.Fatal(err)
 	}

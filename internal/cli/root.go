@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/epochkv/epochkv/internal/cli/lockexec"
 	"github.com/epochkv/epochkv/internal/daemon"
 )
 
@@ -87,10 +88,7 @@ func (signalError) Unwrap() error { return context.Canceled }
 // The first SIGINT or SIGTERM cancels the command's context, and a second one ends the process.
 func Main() int {
 	signals := []os.Signal{syscall.SIGTERM}
-	if signal.Ignored(os.Interrupt) && isLockProcess(os.Args[1:]) {
-		// A script's background job starts with both ignored, but the runtime preserves that only for SIGINT.
-		signal.Ignore(syscall.SIGQUIT)
-	} else {
+	if !lockexec.PrepareSignals(func() bool { return isLockProcess(os.Args[1:]) }) {
 		signals = append(signals, os.Interrupt)
 	}
 	received := make(chan os.Signal, 1)

@@ -10,8 +10,11 @@ import (
 type Containment string
 
 const (
-	// ContainmentAuto selects the first of ContainmentTrace and ContainmentNamespace that the system permits.
+	// ContainmentAuto selects the first of the next three that the system permits.
 	ContainmentAuto Containment = "auto"
+	// ContainmentSeccomp makes each new process wait until the supervisor has added it to its exitGuard.
+	// It is the only mechanism that leaves the command's signals, system calls and PIDs unchanged.
+	ContainmentSeccomp Containment = "seccomp"
 	// ContainmentTrace makes the supervisor the tracer of all descendants, with PTRACE_O_EXITKILL.
 	ContainmentTrace Containment = "trace"
 	// ContainmentNamespace makes the supervisor PID 1 of a new PID namespace.
@@ -27,7 +30,7 @@ type deniedError string
 func (e deniedError) Error() string { return string(e) }
 
 func newContainmentError(reason string) error {
-	return fmt.Errorf("cannot ensure that the command's descendants end with the lease (%s): permit ptrace or PID namespaces, "+
+	return fmt.Errorf("cannot ensure that the command's descendants end with the lease (%s): permit seccomp, ptrace or PID namespaces, "+
 		"or use --containment none if the protected resource checks the token", reason)
 }
 
@@ -38,7 +41,7 @@ func (Containment) Type() string { return "mode" }
 
 // Set parses text.
 func (c *Containment) Set(text string) error {
-	values := []Containment{ContainmentAuto, ContainmentTrace, ContainmentNamespace, ContainmentNone}
+	values := []Containment{ContainmentAuto, ContainmentSeccomp, ContainmentTrace, ContainmentNamespace, ContainmentNone}
 	if !slices.Contains(values, Containment(text)) {
 		return fmt.Errorf("expected one of %v", values)
 	}
@@ -56,8 +59,14 @@ func (c Containment) CheckPlatform() error {
 
 // listMechanisms returns the mechanisms to try, in order.
 func (c Containment) listMechanisms() []Containment {
-	if slices.Contains([]Containment{ContainmentTrace, ContainmentNamespace, ContainmentNone}, c) {
+	if c != "" && c != ContainmentAuto {
 		return []Containment{c}
 	}
-	return []Containment{ContainmentTrace, ContainmentNamespace}
+	return []Containment{ContainmentSeccomp, ContainmentTrace, ContainmentNamespace}
+}
+
+// fallbackEffects describes how each later mechanism of ContainmentAuto changes the command.
+var fallbackEffects = map[Containment]string{
+	ContainmentTrace:     "ptrace, under which an ignored signal can interrupt a system call of the command",
+	ContainmentNamespace: "a PID namespace, in which the command sees no other process",
 }

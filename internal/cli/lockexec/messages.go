@@ -12,6 +12,8 @@ import (
 type commandMessage struct {
 	Path      string
 	Arguments []string
+	// IgnoresPipeSignal is true if the command inherits SIGPIPE as ignored.
+	IgnoresPipeSignal bool
 }
 
 // startMessage is the first message to the supervisor.

@@ -15,12 +15,16 @@ func newCapabilityHeader() *unix.CapUserHeader {
 	return &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
 }
 
+func hasAdminCapability() bool {
+	var sets capabilitySets
+	return unix.Capget(newCapabilityHeader(), &sets[0]) == nil && sets[0].Effective&(1<<unix.CAP_SYS_ADMIN) != 0
+}
+
 // requestNamespaces makes attributes start PID 1 of a new PID namespace, which may mount its own /proc.
 // Without CAP_SYS_ADMIN, that needs a user namespace, in which the user and the group keep their IDs.
 func requestNamespaces(attributes *syscall.SysProcAttr) (hasUserNamespace bool) {
 	attributes.Cloneflags = syscall.CLONE_NEWPID | syscall.CLONE_NEWNS
-	var sets capabilitySets
-	if unix.Capget(newCapabilityHeader(), &sets[0]) == nil && sets[0].Effective&(1<<unix.CAP_SYS_ADMIN) != 0 {
+	if hasAdminCapability() {
 		return false
 	}
 	attributes.Cloneflags |= syscall.CLONE_NEWUSER

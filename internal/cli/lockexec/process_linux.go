@@ -62,23 +62,23 @@ func (t *processTree) listRoots(listChildren func(pid int) []int) []int {
 	return slices.DeleteFunc(listChildren(os.Getpid()), func(pid int) bool { return slices.Contains(t.unrelatedChildren, pid) })
 }
 
-// signalAll sends number to the tree, except to t.group if skipsGroup is set, and returns the PIDs of the tree.
+// signalAll sends number to recipients, and returns the PIDs of the tree.
 // Parents come first, so that a killed script cannot react to the death of its child.
-func (t *processTree) signalAll(number syscall.Signal, skipsGroup bool) []int {
+func (t *processTree) signalAll(number syscall.Signal, recipients recipientSet) []int {
 	listChildren := t.newChildLister()
 	pids := t.listRoots(listChildren)
 	for index, signalledCount := 0, 0; index < len(pids); index++ {
 		// Listing the children of many threads is slow, so SIGKILL precedes it, and killAll finds those that it misses.
 		// Any other signal follows it, because it is sent once, and the children of an exited process move.
 		if number == syscall.SIGKILL {
-			t.signalEach(pids[signalledCount:], number, skipsGroup)
+			t.signalEach(pids[signalledCount:], number, recipients)
 			signalledCount = len(pids)
 		}
 		children := listChildren(pids[index])
 		if number != syscall.SIGKILL {
 			// A nested lock forwards the signal itself, unless it ignores it.
 			children = slices.DeleteFunc(children, func(child int) bool { return isSubprocess(child) && !isIgnored(pids[index], number) })
-			t.signalEach(pids[index:index+1], number, skipsGroup)
+			t.signalEach(pids[index:index+1], number, recipients)
 		}
 		pids = append(pids, children...)
 	}
@@ -90,11 +90,17 @@ func isIgnored(pid int, number syscall.Signal) bool { return isInSignalSet(pid, 
 
 // isInSignalSet reports whether the field name of the status file of pid has number.
 func isInSignalSet(pid int, name string, number syscall.Signal) bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // It may have exited.
-	_, field, _ := strings.Cut(string(status), "\n"+name+":")
 	var mask uint64
-	_, _ = fmt.Sscanf(field, "%x", &mask) // A missing field is an empty set.
+	_, _ = fmt.Sscanf(readStatusField(pid, name), "%x", &mask) // A missing field is an empty set.
 	return number > 0 && mask>>(number-1)&1 != 0
+}
+
+// readStatusField returns the text after the colon in the line name of the status file of pid, or "" if pid has exited.
+func readStatusField(pid int, name string) string {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, remainder, _ := strings.Cut(string(status), "\n"+name+":")
+	field, _, _ := strings.Cut(remainder, "\n")
+	return field
 }
 
 // isSubprocess reports whether pid runs RunSubprocess.
@@ -103,9 +109,9 @@ func isSubprocess(pid int) bool {
 	return string(name) == supervisorRole+"\n" || string(name) == monitorRole+"\n"
 }
 
-func (t *processTree) signalEach(pids []int, number syscall.Signal, skipsGroup bool) {
+func (t *processTree) signalEach(pids []int, number syscall.Signal, recipients recipientSet) {
 	for _, pid := range pids {
-		if group, _ := syscall.Getpgid(pid); !skipsGroup || group != t.group {
+		if group, _ := syscall.Getpgid(pid); recipients == allDescendants || (group == t.group) == (recipients == insideGroup) {
 			_ = syscall.Kill(pid, number) // killAll verifies the effect.
 		}
 	}
@@ -119,11 +125,30 @@ func newChildLister() func(pid int) []int {
 	return scanChildren()
 }
 
+// listThreads returns the thread IDs of pid, oldest first, or none if it has exited.
+func listThreads(pid int) (threadIDs []int) {
+	directory, err := os.Open(fmt.Sprintf("/proc/%d/task", pid))
+	if err != nil {
+		return nil
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(-1)
+	for _, name := range names {
+		if threadID, err := strconv.Atoi(name); err == nil {
+			threadIDs = append(threadIDs, threadID)
+		}
+	}
+	return threadIDs
+}
+
+func signalThread(pid, threadID int, number syscall.Signal) error {
+	return unix.Tgkill(pid, threadID, number)
+}
+
 // readChildren returns the children of pid, or none if it has exited.
 func readChildren(pid int) (children []int) {
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	for _, thread := range threads {
-		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", pid, thread.Name()))
+	for _, threadID := range listThreads(pid) {
+		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", pid, threadID))
 		for field := range strings.FieldsSeq(string(content)) {
 			if child, err := strconv.Atoi(field); err == nil {
 				children = append(children, child)

@@ -27,6 +27,21 @@ func startSubprocess(process *exec.Cmd) error { return process.Start() }
 
 func unblockSuspendSignal() {}
 
+func installStartFilter() (listener int, _ error) { return noListener, errUnsupportedPlatform }
+
+func registerWithEnclosingLock() (nestedID uint64) { return 0 }
+
+func markNestedProcess(int, uint64) error { return nil }
+
+func startExitGuard(int, int, func(string)) (killAll func()) { return func() {} }
+
+// listThreads returns pid, which signalThread takes for any thread.
+func listThreads(pid int) []int { return []int{pid} }
+
+func signalThread(pid, _ int, number syscall.Signal) error { return syscall.Kill(pid, number) }
+
+func wasPipeSignalIgnored() bool { return false }
+
 func traceProcess(int) error { return errUnsupportedPlatform }
 
 func resumeTracee(int, syscall.WaitStatus, shortWrites) (warning string) { return "" }
@@ -62,7 +77,10 @@ func (t *processTree) reapChildren() (isEmpty bool) {
 }
 
 // signalAll sends number to the group, and to the command if it has left that. It returns the arguments of kill.
-func (t *processTree) signalAll(number syscall.Signal, _ bool) []int {
+func (t *processTree) signalAll(number syscall.Signal, recipients recipientSet) []int {
+	if recipients == insideGroup {
+		return nil // The caller's group is another one, so outsideGroup has included all.
+	}
 	targets := []int{-t.group}
 	if group, _ := syscall.Getpgid(t.commandPID); t.commandPID != 0 && group != t.group {
 		targets = append(targets, t.commandPID)

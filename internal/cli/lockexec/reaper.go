@@ -14,13 +14,11 @@ type reaper struct {
 	// done is closed when the reaper has ended. commandStatus is then nil unless it has reaped the command.
 	done          chan struct{}
 	commandStatus *syscall.WaitStatus
-	// firstWarning receives at most one text for the user.
-	firstWarning chan string
 }
 
 // startReaper returns once commandPID is traced, if shouldTrace is set.
-func startReaper(commandPID int, shouldTrace bool) (*reaper, error) {
-	r := &reaper{stopRequested: make(chan struct{}), done: make(chan struct{}), firstWarning: make(chan string, 1)}
+func startReaper(commandPID int, shouldTrace bool, warn func(text string)) (*reaper, error) {
+	r := &reaper{stopRequested: make(chan struct{}), done: make(chan struct{})}
 	traceResult := make(chan error)
 	go func() {
 		runtime.LockOSThread() // It is never unlocked.
@@ -30,16 +28,18 @@ func startReaper(commandPID int, shouldTrace bool) (*reaper, error) {
 			err = traceProcess(commandPID)
 		}
 		if traceResult <- err; err == nil {
-			r.handleEvents(commandPID)
+			r.handleEvents(commandPID, warn)
 		}
 	}()
 	return r, <-traceResult
 }
 
-func (r *reaper) handleEvents(commandPID int) {
+func (r *reaper) handleEvents(commandPID int, warn func(text string)) {
 	childEvents := make(chan os.Signal, 1)
 	signal.Notify(childEvents, syscall.SIGCHLD) // signal.Stop would delay the thread's exit.
-	warnings, writes := r.firstWarning, shortWrites{}
+	writes := shortWrites{}
+	// wait4 reports the newest tracees first. Resuming none until it has reported all keeps them from starving the older ones.
+	stops := map[int]syscall.WaitStatus{}
 	for {
 		select {
 		case <-r.stopRequested:
@@ -48,21 +48,26 @@ func (r *reaper) handleEvents(commandPID int) {
 		}
 		var status syscall.WaitStatus
 		switch pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG|waitAllOption, nil); {
+		case pid <= 0 && len(stops) > 0:
+			for threadID, status := range stops {
+				if warning := resumeTracee(threadID, status, writes); warning != "" {
+					warn(warning)
+				}
+			}
+			clear(stops)
 		case pid <= 0:
 			select {
 			case <-childEvents:
 			case <-r.stopRequested:
 			}
 		case status.Stopped():
-			if warning := resumeTracee(pid, status, writes); warning != "" && warnings != nil {
-				warnings <- warning
-				warnings = nil
-			}
+			stops[pid] = status
 		case pid == commandPID:
 			r.commandStatus = &status
 			return
 		default:
 			delete(writes, pid) // The ID can be reused.
+			delete(stops, pid)
 		}
 	}
 }

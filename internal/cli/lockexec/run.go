@@ -38,6 +38,9 @@ const (
 	resumeFraction = 100
 )
 
+// maxResumePeriod limits the stop of a process for which a lock waits, such as the enclosing supervisor of one with a shorter TTL.
+const maxResumePeriod = 20 * time.Millisecond
+
 // Config holds the arguments of Run.
 type Config struct {
 	// GetDeadline returns the time at which the lease ends unless it is renewed.
@@ -61,6 +64,11 @@ type Result struct {
 	CleanupErr error
 }
 
+// NewSignalResult returns the result of a job that has received number before its command could.
+func NewSignalResult(number syscall.Signal) Result {
+	return Result{Status: GetSignalStatus(number), IsInterrupted: number == syscall.SIGINT}
+}
+
 // Run runs command until it exits, ctx ends or the lease is about to expire, and then kills its descendants.
 // Result.CleanupErr is also valid if Run fails. The process must start no other child during the call.
 func Run(ctx context.Context, command *exec.Cmd, config Config) (Result, error) {
@@ -79,11 +87,17 @@ func Run(ctx context.Context, command *exec.Cmd, config Config) (Result, error) 
 	var denials []string
 	for _, mechanism := range config.Containment.listMechanisms() {
 		if len(denials) > 0 {
-			config.PrintWarning(fmt.Sprintf("trying a PID namespace, in which the command sees no other process (%s); "+
-				"to omit this message, select --containment namespace", denials[0]))
+			config.PrintWarning(fmt.Sprintf("trying %s (%s); to omit this message, select --containment %s",
+				fallbackEffects[mechanism], denials[len(denials)-1], mechanism))
 		}
 		result, err := config.runWithMechanism(ctx, command, mechanism, monitor, group)
 		denial, isDenied := errors.AsType[deniedError](err)
+		if err != nil && !errors.Is(err, ErrLeaseEnded) && len(config.Signals) > 0 {
+			// The runtime of a subprocess exits with status 2 if it receives SIGQUIT or SIGABRT before earlysignals is initialized.
+			signalResult := NewSignalResult((<-config.Signals).(syscall.Signal))
+			signalResult.CleanupErr = result.CleanupErr
+			return signalResult, nil
+		}
 		if !isDenied || result.CleanupErr != nil {
 			return result, err
 		}
@@ -115,7 +129,7 @@ func (c Config) runWithMechanism(ctx context.Context, command *exec.Cmd, mechani
 		return Result{}, fmt.Errorf("moving the signal monitor to process group %d: %w", syscall.Getpgrp(), err)
 	}
 	supervisor.send(startMessage{
-		Command: commandMessage{command.Path, command.Args}, HasUserNamespace: supervisor.hasUserNamespace,
+		Command: commandMessage{command.Path, command.Args, wasPipeSignalIgnored()}, HasUserNamespace: supervisor.hasUserNamespace,
 		TTL: c.TTL, Deadline: c.readDeadline(),
 	})
 
@@ -170,7 +184,7 @@ func getEarlySignalResult(state *os.ProcessState) (result Result, isSignalled bo
 	if !status.Signaled() || !slices.Contains(ListSignals(), os.Signal(status.Signal())) {
 		return Result{}, false
 	}
-	return Result{Status: GetSignalStatus(status.Signal()), IsInterrupted: status.Signal() == syscall.SIGINT}, true
+	return NewSignalResult(status.Signal()), true
 }
 
 // readDeadline reads the clocks first, so that no delay can extend the result.

@@ -16,7 +16,6 @@ import (
 
 	"github.com/epochkv/epochkv/internal/clock"
 	"github.com/epochkv/epochkv/internal/clock/clocktest"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // terminatedRoleVariable names the subprocess that receives SIGTERM before it handles signals.
@@ -25,10 +24,16 @@ const terminatedRoleVariable = "LOCKEXEC_TEST_TERMINATED_ROLE"
 // quitRoleVariable names the subprocess that receives SIGQUIT then.
 const quitRoleVariable = "LOCKEXEC_TEST_QUIT_ROLE"
 
+// exitingRoleVariable names the subprocess that exits as the runtime does after an even earlier SIGQUIT.
+const exitingRoleVariable = "LOCKEXEC_TEST_EXITING_ROLE"
+
 // TestMain runs the subprocesses, in which SIGWINCH simulates a suspend of an hour.
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != SubprocessArgument {
 		os.Exit(m.Run())
+	}
+	if os.Getenv(exitingRoleVariable) == os.Args[2] {
+		os.Exit(2)
 	}
 	for variable, number := range map[string]syscall.Signal{terminatedRoleVariable: syscall.SIGTERM, quitRoleVariable: syscall.SIGQUIT} {
 		if os.Getenv(variable) == os.Args[2] {
@@ -47,13 +52,13 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// getTestContainment returns ContainmentTrace, unless this machine denies it.
+// getTestContainment returns ContainmentSeccomp, unless this machine denies it.
 var getTestContainment = sync.OnceValue(func() Containment {
-	config := Config{GetDeadline: func() time.Time { return time.Now().Add(time.Hour) }, TTL: time.Hour, Containment: ContainmentTrace}
-	if _, err := Run(context.Background(), exec.Command("true"), config); err != nil && strings.Contains(err.Error(), "ptrace: ") {
+	config := Config{GetDeadline: func() time.Time { return time.Now().Add(time.Hour) }, TTL: time.Hour, Containment: ContainmentSeccomp}
+	if _, err := Run(context.Background(), exec.Command("true"), config); err != nil && strings.Contains(err.Error(), "seccomp: ") {
 		return ContainmentNone
 	}
-	return ContainmentTrace
+	return ContainmentSeccomp
 })
 
 func newTestConfig(getDeadline func() time.Time) Config {
@@ -84,18 +89,19 @@ func TestSignalMonitorReportsGroupSignalOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer monitor.stop()
-	group := monitor.Process.Pid // It creates this group.
-	if err := errors.Join(monitor.joinGroup(group), syscall.Kill(-group, syscall.SIGINT)); err != nil {
+	if err := monitor.joinGroup(monitor.Process.Pid); err != nil { // It creates this group.
 		t.Fatal(err)
 	}
-	// A preempted signal handler can report after the flush. In Run, that only duplicates the signal.
-	for start := time.Now(); !monitor.takeSignal(syscall.SIGINT); {
-		if time.Since(start) > 20*time.Second {
-			t.Fatal("the group's SIGINT was not reported")
+	for round := range 1000 {
+		if err := syscall.Kill(-monitor.Process.Pid, syscall.SIGINT); err != nil {
+			t.Fatal(err)
+		}
+		if first, second := monitor.takeSignal(syscall.SIGINT), monitor.takeSignal(syscall.SIGINT); !first || second {
+			t.Fatalf("round %d: takeSignal returned %t and %t, expected true and false", round, first, second)
 		}
 	}
-	if monitor.takeSignal(syscall.SIGINT) || monitor.takeSignal(syscall.SIGTERM) {
-		t.Error("a further signal was reported, expected one SIGINT")
+	if monitor.takeSignal(syscall.SIGTERM) {
+		t.Error("SIGTERM was reported, expected only SIGINT")
 	}
 }
 
@@ -175,10 +181,25 @@ func TestSupervisorHasItsThreadsBeforeTheCommandStarts(t *testing.T) {
 
 func TestQuitSignalThatKillsAStartingSubprocessSetsTheStatus(t *testing.T) {
 	config := newTestConfig(func() time.Time { return time.Now().Add(time.Hour) })
-	issue := xfail.Mark(t)
-	t.Setenv(quitRoleVariable, supervisorRole)
-	if result, err := Run(t.Context(), exec.Command("true"), config); err != nil || result.Status != GetSignalStatus(syscall.SIGQUIT) {
-		issue.Errorf("result %+v and error %v, expected the status of SIGQUIT", result, err)
+	t.Chdir(t.TempDir()) // It receives any core dumps.
+	for _, role := range []string{monitorRole, supervisorRole, starterRole} {
+		t.Setenv(quitRoleVariable, role)
+		if result, err := Run(t.Context(), exec.Command("true"), config); err != nil || result.Status != GetSignalStatus(syscall.SIGQUIT) {
+			t.Errorf("%s: result %+v and error %v, expected the status of SIGQUIT", role, result, err)
+		}
+	}
+}
+
+func TestQuitSignalThatEndsTheRuntimeOfASubprocessSetsTheStatus(t *testing.T) {
+	config := newTestConfig(func() time.Time { return time.Now().Add(time.Hour) })
+	for _, role := range []string{monitorRole, supervisorRole, starterRole} {
+		t.Setenv(exitingRoleVariable, role)
+		signals := make(chan os.Signal, 1)
+		signals <- syscall.SIGQUIT
+		config.Signals = signals
+		if result, err := Run(t.Context(), exec.Command("true"), config); err != nil || result.Status != GetSignalStatus(syscall.SIGQUIT) {
+			t.Errorf("%s: result %+v and error %v, expected the status of SIGQUIT", role, result, err)
+		}
 	}
 }
 

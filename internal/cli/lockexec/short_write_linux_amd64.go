@@ -49,6 +49,9 @@ func (w shortWrites) continueWrite(threadID int, status syscall.WaitStatus) bool
 
 // startRemainder repeats the call of threadID for the bytes that it has not written, if it ignores the signal number.
 func (w shortWrites) startRemainder(threadID int, number syscall.Signal) (isStarted bool) {
+	if number == syscall.SIGPIPE || number == syscall.SIGXFSZ {
+		return false // The write itself raises these, so each remainder would raise another.
+	}
 	var registers unix.PtraceRegs
 	if unix.PtraceGetRegs(threadID, &registers) != nil || registers.Cs != userCodeSegment {
 		return false

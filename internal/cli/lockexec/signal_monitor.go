@@ -8,17 +8,21 @@ import (
 	"os/exec"
 	"os/signal"
 	"syscall"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/cli/lockexec/earlysignals"
 )
 
-// flushSignal is answered after each of ListSignals that the monitor received before it, as its number is higher.
-const flushSignal = syscall.SIGVTALRM
+// flushSignal is answered after each of ListSignals whose handler has returned before its own, as its number is higher on Linux.
+// The runtime blocks it in no thread.
+const flushSignal = syscall.SIGCHLD
 
 // signalMonitor is the handle of a process in the caller's process group, which reports each signal as one byte.
 // A signal that reaches both it and the caller was sent to the group, as Ctrl-C is, so its members already have it.
 type signalMonitor struct {
 	*exec.Cmd
 	input  io.Writer
-	output io.Reader
+	output *os.File
 	// received holds the signals that have been reported and not taken.
 	received  map[syscall.Signal]bool
 	hasJoined bool
@@ -32,7 +36,7 @@ func startSignalMonitor() (*signalMonitor, error) {
 	if err := errors.Join(inputErr, outputErr); err != nil {
 		return nil, err
 	}
-	return &signalMonitor{Cmd: process, input: input, output: output, received: map[syscall.Signal]bool{}}, startSubprocess(process)
+	return &signalMonitor{Cmd: process, input: input, output: output.(*os.File), received: map[syscall.Signal]bool{}}, startSubprocess(process)
 }
 
 // joinGroup returns once the monitor reports the signals of group. A second call does nothing.
@@ -50,16 +54,39 @@ func (m *signalMonitor) joinGroup(group int) error {
 // takeSignal reports whether the monitor has received number since the last such call. A killed monitor has not.
 func (m *signalMonitor) takeSignal(number syscall.Signal) bool {
 	defer delete(m.received, number)
-	err := errors.Join(m.Process.Signal(syscall.SIGCONT), m.Process.Signal(flushSignal), m.readUntilFlush())
-	return err == nil && m.received[number]
+	return m.flushSignals() == nil && m.received[number]
 }
 
+// flushSignals reads each signal that was sent to the monitor before the call.
+//
+// Any thread may handle such a signal, and be preempted meanwhile, so each one must answer. A thread takes its own signals
+// before those of its process, so the first round only ensures that the signal is no longer pending.
+func (m *signalMonitor) flushSignals() error {
+	for range 2 {
+		for _, threadID := range listThreads(m.Process.Pid) {
+			if err := signalThread(m.Process.Pid, threadID, flushSignal); err != nil {
+				return err
+			}
+			if err := m.readUntilFlush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readUntilFlush resumes a monitor that does not answer, because it can be stopped at any time without the caller.
 func (m *signalMonitor) readUntilFlush() error {
 	for report := []byte{0}; report[0] != byte(flushSignal); {
-		if _, err := io.ReadFull(m.output, report); err != nil {
+		_ = m.output.SetReadDeadline(time.Now().Add(maxResumePeriod)) // A pipe supports deadlines.
+		switch _, err := m.output.Read(report); {
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			_ = m.Process.Signal(syscall.SIGCONT) // If it has exited, the next read fails.
+		case err != nil:
 			return err
+		default:
+			m.received[syscall.Signal(report[0])] = true
 		}
-		m.received[syscall.Signal(report[0])] = true
 	}
 	return nil
 }
@@ -74,6 +101,7 @@ func (m *signalMonitor) stop() {
 func runSignalMonitor() error {
 	signals := make(chan os.Signal, 64)
 	signal.Notify(signals, append(ListSignals(), flushSignal)...)
+	earlysignals.RestoreHandlers(ListSignals())
 	var group int
 	if _, err := fmt.Scanln(&group); err != nil {
 		return fmt.Errorf("reading the process group: %w", err)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/cli/lockexec/earlysignals"
 )
 
 // ListSignals returns the terminating signals that are forwarded to a command. It omits ignored ones, such as SIGHUP
@@ -16,10 +18,26 @@ func ListSignals() []os.Signal {
 	}, signal.Ignored)
 }
 
+// PrepareSignals must precede any other handling of signals in a program that calls Run or RunSubprocess.
+// isLockProcess reports whether this process will. The result is whether it must leave SIGINT ignored.
+func PrepareSignals(isLockProcess func() bool) (ignoresInterrupt bool) {
+	ignoresInterrupt = signal.Ignored(os.Interrupt)
+	if (ignoresInterrupt || earlysignals.HasRemovedHandlers()) && !isLockProcess() {
+		earlysignals.RestoreHandlers(ListSignals())
+		return false
+	}
+	if ignoresInterrupt {
+		// A script's background job starts with both ignored, but the runtime preserves that only for SIGINT.
+		signal.Ignore(syscall.SIGQUIT)
+	}
+	return ignoresInterrupt
+}
+
 // CatchSignals delivers ListSignals until stop is called.
 func CatchSignals() (signals <-chan os.Signal, stop func()) {
 	received := make(chan os.Signal, len(ListSignals()))
 	signal.Notify(received, ListSignals()...)
+	earlysignals.RestoreHandlers(ListSignals())
 	return received, func() { signal.Stop(received) }
 }
 

@@ -2,15 +2,25 @@ package lockexec
 
 import (
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"strconv"
 	"syscall"
 )
 
+const (
+	// readyText is the starter's first message. Any other text is the reason for which the system denies its mechanism.
+	readyText      = "ready"
+	maxDenialBytes = 1024
+	// noListener replaces the descriptor of a seccomp listener.
+	noListener = -1
+)
+
 // starterProcess is the supervisor's handle of the process that becomes the command. Until then it waits, so the
-// supervisor can leave the job's process group, which a child can only inherit, and trace it before the command runs.
+// supervisor can leave the job's process group, which a child can only inherit, and contain it before the command runs.
 type starterProcess struct {
 	pid    int
 	socket *os.File
@@ -36,10 +46,30 @@ func startStarter(mechanism Containment) (*starterProcess, error) {
 	return &starterProcess{pid, socket}, nil
 }
 
-// waitUntilReady returns false if the starter has died. Otherwise an enclosing lock no longer traces it.
-func (p *starterProcess) waitUntilReady() bool {
-	_, err := p.socket.Read([]byte{0})
-	return err == nil
+// waitUntilReady returns the descriptor of the starter's seccomp listener, or noListener, and io.EOF if the starter has died.
+// After it succeeds, an enclosing lock no longer traces a starter with ContainmentTrace.
+func (p *starterProcess) waitUntilReady() (listener int, _ error) {
+	text, control := make([]byte, maxDenialBytes), make([]byte, syscall.CmsgSpace(4))
+	textLength, controlLength, _, _, err := syscall.Recvmsg(int(p.socket.Fd()), text, control, 0)
+	switch {
+	case err != nil:
+		return noListener, os.NewSyscallError("recvmsg", err)
+	case textLength == 0:
+		return noListener, io.EOF
+	case string(text[:textLength]) != readyText:
+		return noListener, deniedError(text[:textLength])
+	case controlLength == 0:
+		return noListener, nil
+	}
+	messages, err := syscall.ParseSocketControlMessage(control[:controlLength])
+	if err != nil {
+		return noListener, err
+	}
+	descriptors, err := syscall.ParseUnixRights(&messages[0])
+	if err != nil {
+		return noListener, err
+	}
+	return descriptors[0], nil
 }
 
 // execute replaces the starter with command. The result delivers the reason for a failure, or "".
@@ -55,14 +85,29 @@ func (p *starterProcess) execute(command commandMessage) <-chan string {
 	return result
 }
 
-// runStarter executes the command that it reads from socket. It must run on the main thread, the only one that is traced.
-func runStarter(socket io.ReadWriter) error {
+// runStarter executes the command that it reads from socket. It must run on the main thread, the only one that is traced or filtered.
+func runStarter(socket *os.File, mechanism Containment) error {
 	CatchSignals() // They are discarded. Run forwards them again once the command exists.
+	var rights []byte
+	if mechanism == ContainmentSeccomp {
+		listener, err := installStartFilter()
+		if err != nil {
+			_, err = fmt.Fprint(socket, err)
+			return err
+		}
+		rights = syscall.UnixRights(listener)
+	}
 	var command commandMessage
-	if _, err := socket.Write([]byte{0}); err != nil || gob.NewDecoder(socket).Decode(&command) != nil {
+	if syscall.Sendmsg(int(socket.Fd()), []byte(readyText), rights, nil, 0) != nil || gob.NewDecoder(socket).Decode(&command) != nil {
 		return nil //nolint:nilerr // The supervisor has cancelled the start, or has died. Run reports either.
 	}
+	if command.IgnoresPipeSignal {
+		signal.Ignore(syscall.SIGPIPE)
+	}
 	err := syscall.Exec(command.Path, command.Arguments, os.Environ())
+	if errors.Is(err, syscall.ENOEXEC) { // Like execvp, it takes the file for a script without "#!".
+		err = syscall.Exec("/bin/sh", append([]string{"sh", "--", command.Path}, command.Arguments[1:]...), os.Environ())
+	}
 	_, err = fmt.Fprintf(socket, "starting %q: %v", command.Path, err)
 	return err
 }

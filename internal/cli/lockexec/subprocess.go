@@ -48,7 +48,7 @@ func RunSubprocess(arguments []string, machine *clock.Machine) error {
 		syscall.CloseOnExec(descriptor)
 		socket := os.NewFile(uintptr(descriptor), "socket")
 		if arguments[0] == starterRole {
-			return runStarter(socket)
+			return runStarter(socket, Containment(arguments[1]))
 		}
 		return runSupervisor(socket, Containment(arguments[1]), machine)
 	default:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,17 +21,23 @@ type supervisor struct {
 	encoder   *gob.Encoder
 	report    reportMessage
 	tree      *processTree
+	// signals delivers those that this process receives.
+	signals <-chan os.Signal
+	// warnings receives at most one text for the user.
+	warnings   chan string
+	warnedOnce sync.Once
 	// These channels are nil until the starter has been told to execute the command.
 	executionResult <-chan string
-	warnings        <-chan string
 	commandExited   <-chan struct{}
 }
 
 // runSupervisor runs the command that socket describes, and reports there. Its descendants are killed before it exits.
 func runSupervisor(socket io.ReadWriter, mechanism Containment, machine *clock.Machine) error {
+	signals, _ := CatchSignals()
 	reserveThreads()
-	CatchSignals() // They are discarded, because the command would inherit ignored ones.
-	s, decoder := &supervisor{mechanism: mechanism, machine: machine, encoder: gob.NewEncoder(socket)}, gob.NewDecoder(socket)
+	s := &supervisor{mechanism: mechanism, machine: machine, encoder: gob.NewEncoder(socket), warnings: make(chan string, 1)}
+	s.signals = signals
+	decoder := gob.NewDecoder(socket)
 	if err := decoder.Decode(&s.startMessage); errors.Is(err, io.EOF) {
 		return nil // The caller has been signalled.
 	} else if err != nil {
@@ -57,30 +64,45 @@ func runSupervisor(socket io.ReadWriter, mechanism Containment, machine *clock.M
 	return err
 }
 
-// runCommand returns when the descendants are due for SIGKILL, which the traced ones then get from the kernel.
+// runCommand returns when the descendants are due for SIGKILL, which the guarded and the traced ones then get from the kernel.
 func (s *supervisor) runCommand(updates <-chan *updateMessage) error {
 	if s.mechanism == ContainmentNamespace {
 		if err := enterNamespaces(s.HasUserNamespace); err != nil {
 			return deniedError(err.Error())
 		}
 	}
-	starter, err := s.prepareStarter()
+	starterMechanism, nestedID := s.mechanism, uint64(0)
+	if s.mechanism == ContainmentSeccomp {
+		if nestedID = registerWithEnclosingLock(); nestedID != 0 {
+			starterMechanism = ContainmentNone // It inherits the filter of the enclosing lock.
+		}
+	}
+	starter, err := s.prepareStarter(starterMechanism)
 	if err != nil {
 		return err
 	}
-	if !starter.waitUntilReady() { // A signal has killed it, and its status is the command's.
-		_, err := syscall.Wait4(starter.pid, &s.tree.commandStatus, 0, nil)
-		s.tree.commandPID = 0
-		return os.NewSyscallError("wait4", err)
+	listener, err := starter.waitUntilReady()
+	if errors.Is(err, io.EOF) {
+		return s.reapStarter()
+	} else if err != nil {
+		return err
 	}
-	reaper, err := startReaper(starter.pid, s.mechanism == ContainmentTrace)
+	if err := markNestedProcess(starter.pid, nestedID); err != nil {
+		return deniedError(err.Error())
+	}
+	reaper, err := startReaper(starter.pid, s.mechanism == ContainmentTrace, s.warn)
 	if err != nil {
 		return deniedError(err.Error())
 	}
+	killGuarded := func() {}
+	if s.mechanism == ContainmentSeccomp || s.mechanism == ContainmentTrace {
+		killGuarded = startExitGuard(starter.pid, listener, s.warn)
+	}
 	if s.report.HasLeaseEnded = s.machine.GetTimeUntil(s.Deadline) <= s.TTL/terminateFraction; !s.report.HasLeaseEnded {
-		s.executionResult, s.warnings, s.commandExited = starter.execute(s.Command), reaper.firstWarning, reaper.done
+		s.executionResult, s.commandExited = starter.execute(s.Command), reaper.done
 		s.report.HasLeaseEnded = s.waitForCommand(updates)
 	}
+	killGuarded()
 	reaper.stop()
 	if reaper.commandStatus != nil {
 		s.tree.commandPID, s.tree.commandStatus = 0, *reaper.commandStatus
@@ -94,15 +116,38 @@ func (s *supervisor) runCommand(updates <-chan *updateMessage) error {
 	return nil
 }
 
+// reapStarter makes the status of a starter that a signal has killed the command's.
+func (s *supervisor) reapStarter() error {
+	_, err := syscall.Wait4(s.tree.commandPID, &s.tree.commandStatus, 0, nil)
+	s.tree.commandPID = 0
+	switch status := s.tree.commandStatus; {
+	case err != nil:
+		return os.NewSyscallError("wait4", err)
+	case status.Exited():
+		return fmt.Errorf("%s exited with status %d", starterRole, status.ExitStatus())
+	case status.Signal() == syscall.SIGSYS:
+		return deniedError("a system call filter has killed " + starterRole)
+	default:
+		return nil
+	}
+}
+
+// warn passes the first text to the user.
+func (s *supervisor) warn(text string) { s.warnedOnce.Do(func() { s.warnings <- text }) }
+
 // prepareStarter starts the starter, and then leaves its process group, so that job control does not signal this process.
-func (s *supervisor) prepareStarter() (starter *starterProcess, err error) {
+func (s *supervisor) prepareStarter(mechanism Containment) (starter *starterProcess, err error) {
 	if s.tree, err = newProcessTree(syscall.Getpgrp()); err != nil {
 		return nil, err
 	}
-	if err := resumePeriodically(s.TTL / resumeFraction); err != nil {
+	resumePeriod := s.TTL / resumeFraction
+	if s.mechanism == ContainmentTrace { // A tracer cannot recognize every nested lock.
+		resumePeriod = min(resumePeriod, maxResumePeriod)
+	}
+	if err := resumePeriodically(resumePeriod); err != nil {
 		return nil, err
 	}
-	if starter, err = startStarter(s.mechanism); err != nil {
+	if starter, err = startStarter(mechanism); err != nil {
 		return nil, err
 	}
 	s.tree.commandPID = starter.pid
@@ -120,6 +165,9 @@ func (s *supervisor) sendReport(report reportMessage) { _ = s.encoder.Encode(rep
 func (s *supervisor) waitForCommand(updates <-chan *updateMessage) (hasLeaseEnded bool) {
 	sender := startSignalSender(*s.tree)
 	defer sender.stop()
+	for len(s.signals) > 0 {
+		<-s.signals // It has arrived while this process was in the command's group.
+	}
 	for {
 		remaining := s.machine.GetTimeUntil(s.Deadline)
 		untilTerminate, untilKill := remaining-s.TTL/terminateFraction, remaining-s.TTL/killFraction
@@ -130,7 +178,7 @@ func (s *supervisor) waitForCommand(updates <-chan *updateMessage) (hasLeaseEnde
 		case untilKill <= 0:
 			return true
 		case untilTerminate <= 0 && !hasLeaseEnded:
-			sender.send(syscall.SIGTERM, false)
+			sender.send(syscall.SIGTERM, allDescendants)
 			hasLeaseEnded = true
 			continue
 		}
@@ -144,6 +192,8 @@ func (s *supervisor) waitForCommand(updates <-chan *updateMessage) (hasLeaseEnde
 		case s.report.StartError = <-s.executionResult:
 			s.executionResult = nil
 			s.sendReport(reportMessage{HasStarted: true})
+		case received := <-s.signals:
+			sender.completeGroupSignal(received.(syscall.Signal), true)
 		case warning := <-s.warnings:
 			s.sendReport(reportMessage{Warning: warning})
 		case <-time.After(min(delay, clock.CheckInterval)):
@@ -151,9 +201,7 @@ func (s *supervisor) waitForCommand(updates <-chan *updateMessage) (hasLeaseEnde
 			if update == nil || update.HasLeaseEnded {
 				return true
 			}
-			if update.Signal != 0 {
-				sender.send(update.Signal, update.SkipsGroup)
-			}
+			sender.forward(*update)
 			if !hasLeaseEnded && s.machine.GetTimeUntil(update.Deadline) > s.machine.GetTimeUntil(s.Deadline) {
 				s.Deadline = update.Deadline
 			}

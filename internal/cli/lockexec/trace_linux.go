@@ -2,12 +2,12 @@ package lockexec
 
 import (
 	"fmt"
-	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
+	"unsafe"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -40,6 +40,14 @@ func resumeTracee(threadID int, status syscall.WaitStatus, writes shortWrites) (
 		request = unix.PTRACE_SYSCALL
 	case event == 0 && status.StopSignal() != systemCallStopSignal:
 		injectedSignal = status.StopSignal()
+		if !isCrashOfNamespaceInit(threadID, injectedSignal) {
+			break
+		}
+		if injectedSignal == syscall.SIGTRAP || injectedSignal == syscall.SIGSYS {
+			_ = syscall.Kill(threadID, syscall.SIGKILL) // The thread would continue after its instruction.
+		} else {
+			request = unix.PTRACE_DETACH // The instruction faults again, which is fatal without a tracer.
+		}
 	case event == unix.PTRACE_EVENT_STOP && status.StopSignal() != syscall.SIGTRAP:
 		request = unix.PTRACE_LISTEN // Job control has stopped it, until SIGCONT.
 	case event == unix.PTRACE_EVENT_EXEC && isAwaitingTracer(threadID):
@@ -52,33 +60,21 @@ func resumeTracee(threadID int, status syscall.WaitStatus, writes shortWrites) (
 	return warning
 }
 
+// isCrashOfNamespaceInit reports whether number is an uncaught fault of threadID, and its process is PID 1 of a namespace.
+// The kernel discards that signal if the thread is traced.
+func isCrashOfNamespaceInit(threadID int, number syscall.Signal) bool {
+	faults := []syscall.Signal{syscall.SIGSEGV, syscall.SIGBUS, syscall.SIGILL, syscall.SIGFPE, syscall.SIGTRAP, syscall.SIGSYS}
+	if !slices.Contains(faults, number) {
+		return false
+	}
+	var info unix.Siginfo
+	_, _, errorNumber := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO, uintptr(threadID), 0, uintptr(unsafe.Pointer(&info)), 0, 0)
+	isFromKernel := errorNumber == 0 && info.Code > 0
+	return isFromKernel && strings.HasSuffix(readStatusField(threadID, "NStgid"), "\t1") && !isInSignalSet(threadID, "SigCgt", number)
+}
+
 // isAwaitingTracer reports whether pid is the starter of a nested lock, which executes nothing until it is traced again.
 func isAwaitingTracer(pid int) bool {
 	commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // It may have been killed.
 	return strings.HasPrefix(string(commandLine), strings.Join(getSubprocessArguments(starterRole, ContainmentTrace), "\x00")+"\x00")
-}
-
-// describeLostPrivilege returns a warning if the kernel has ignored the setuid or setgid bit of the program of pid, as
-// it does under a tracer without CAP_SYS_PTRACE.
-func describeLostPrivilege(pid int) string {
-	link := fmt.Sprintf("/proc/%d/exe", pid)
-	file, err := os.Stat(link)
-	if err != nil || file.Mode()&(fs.ModeSetuid|fs.ModeSetgid) == 0 {
-		return ""
-	}
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return ""
-	}
-	const effectiveIndex = 1
-	owner := file.Sys().(*syscall.Stat_t)
-	status, err := process.NewStatus()
-	hasLostUser := file.Mode()&fs.ModeSetuid != 0 && status.UIDs[effectiveIndex] != uint64(owner.Uid)
-	hasLostGroup := file.Mode()&fs.ModeSetgid != 0 && status.GIDs[effectiveIndex] != uint64(owner.Gid)
-	if err != nil || !hasLostUser && !hasLostGroup {
-		return ""
-	}
-	path, _ := os.Readlink(link) // It may have been killed.
-	return fmt.Sprintf("%q runs without its setuid or setgid privilege; if it needs that, "+
-		"run lock as root with CAP_SYS_PTRACE (sudo epochkv lock), or use --containment none", path)
 }

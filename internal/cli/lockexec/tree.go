@@ -10,6 +10,15 @@ import (
 // killTimeout limits the wait for processes that may not be signalled, or that are blocked in the kernel.
 const killTimeout = 5 * time.Second
 
+// recipientSet selects descendants by whether they are in the process group in which the command starts.
+type recipientSet int
+
+const (
+	allDescendants recipientSet = iota
+	outsideGroup
+	insideGroup
+)
+
 // processTree is the set of this process's descendants that belong to the command.
 type processTree struct {
 	// group is the process group in which the command starts.
@@ -27,7 +36,7 @@ type processTree struct {
 // new parent, during a traversal.
 func (t *processTree) killAll() error {
 	for start := time.Now(); !t.reapChildren(); {
-		survivors := t.signalAll(syscall.SIGKILL, false)
+		survivors := t.signalAll(syscall.SIGKILL, allDescendants)
 		elapsed := time.Since(start)
 		if elapsed > killTimeout {
 			return fmt.Errorf("processes %v of the command are still running: SIGKILL was not permitted or had no effect within %v",
