@@ -50,3 +50,21 @@ func TestEndpointsFlagWinsOverTheControllersVariable(t *testing.T) {
 	s.environment["EPOCHKV_CONTROLLERS"] = "127.0.0.1:1"
 	s.run(4, "", "controller", "remove", "c9", "--endpoints", s.environment["EPOCHKV_ENDPOINTS"])
 }
+
+func TestVariablesAttachShareAndRestrictARevocation(t *testing.T) {
+	s := newShell(t)
+	token := s.runJSON("session", "open", "host", "--holder", "h", "--ttl", "1h")["token"]
+	s.environment["EPOCHKV_SESSION"], s.environment["EPOCHKV_SESSION_TOKEN"] = "host", token
+	s.run(0, "", "put", "member", "up")
+	s.expectMatch(0, "session keys host", "^member\t")
+
+	s.environment["EPOCHKV_PERMITS"] = "2"
+	s.run(0, "", "lease", "acquire", "pool", "--holder", "a")
+	s.run(0, "", "lease", "acquire", "pool", "--holder", "b")
+	s.expectMatch(3, "lease acquire pool --holder c", "2 holders")
+	s.run(0, "", "lease", "acquire", "schema", "--holder", "a", "--shared")
+
+	s.environment["EPOCHKV_LEASE_TOKEN"] = token + "0"
+	s.expectMatch(3, "lease revoke host", "lease lost")
+	s.run(0, "", "lease", "get", "host")
+}

@@ -55,7 +55,8 @@ func addSharingFlags(command *cobra.Command, options *client.LeaseOptions) {
 	command.Flags().BoolVar(&options.Shared, "shared", false, "take a read lock, which excludes only holders without --shared")
 	command.Flags().IntVar(&options.Permits, "permits", 0, "share the key with other holders that state the same number, up to that many in all")
 	command.MarkFlagsMutuallyExclusive("shared", "permits")
-	ignoreEnvironment(command, "shared", "permits")
+	cobra.CheckErr(command.Flags().SetAnnotation("shared", replacesAnnotation, []string{"permits"}))
+	cobra.CheckErr(command.Flags().SetAnnotation("permits", replacesAnnotation, []string{"shared"}))
 }
 
 func validateSharing(command *cobra.Command, options client.LeaseOptions) error {
@@ -177,7 +178,7 @@ the lease would have expired, or earlier if the holder releases it. If you know 
 	command.Flags().BoolVar(&isImmediate, "immediate", false, "free the key at once, because the holder is dead")
 	command.Flags().Uint64Var(&token, "lease-token", 0, "end only the lease with this token, as a shared key requires")
 	command.MarkFlagsMutuallyExclusive("holder", "lease-token")
-	ignoreEnvironment(command, "holder", "immediate", "lease-token")
+	ignoreEnvironment(command, "holder", "immediate")
 	return command
 }
 

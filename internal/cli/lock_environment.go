@@ -3,7 +3,9 @@ package cli
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/epochkv/epochkv/client"
 )
@@ -16,8 +18,12 @@ const (
 )
 
 // getLockEnvironment returns the environment of a command that runs under lease.
+// It omits the variables that share the key, which would let a nested lock of another key admit several holders.
 func getLockEnvironment(lease *client.Lease) []string {
-	return append(os.Environ(), tokenVariable+"="+strconv.FormatUint(lease.Token(), 10), lockKeyVariable+"="+lease.Key(),
+	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		return strings.HasPrefix(entry, environmentPrefix+"SHARED=") || strings.HasPrefix(entry, environmentPrefix+"PERMITS=")
+	})
+	return append(environment, tokenVariable+"="+strconv.FormatUint(lease.Token(), 10), lockKeyVariable+"="+lease.Key(),
 		fmt.Sprintf("%s=%016x", lockClusterVariable, lease.ClusterID()))
 }
 

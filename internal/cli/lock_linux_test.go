@@ -289,3 +289,12 @@ func TestBackgroundLockAndItsCommandIgnoreTerminalSignals(t *testing.T) {
 func TestShortWaitTakesAFreeLock(t *testing.T) {
 	newShell(t).startScript(`"$0" lock k --wait 1ns -- echo ready`).expectExit(t, 0, "")
 }
+
+func TestSharingVariableDoesNotApplyToANestedLock(t *testing.T) {
+	const script = `EPOCHKV_PERMITS=2 exec "$0" lock outer -- "$0" lock inner -- sh -c 'echo ready; exec sleep 40'`
+	s := newShell(t)
+	process := s.startScript(script)
+	s.run(0, "", "lease", "acquire", "outer", "--holder", "second", "--permits", "2")
+	s.run(3, "", "lease", "acquire", "inner", "--holder", "second", "--permits", "2")
+	process.terminate(t)
+}

@@ -44,7 +44,6 @@ func (f *sessionFlags) add(command *cobra.Command) {
 	command.Flags().StringVar(&f.key, "session", "", "key of the session with which KEY ends")
 	command.Flags().Uint64Var(&f.token, "session-token", 0, "token of that session")
 	command.MarkFlagsRequiredTogether("session", "session-token")
-	ignoreEnvironment(command, "session", "session-token")
 }
 
 // findSession returns the option for the session of flags, or an empty one without those flags.
