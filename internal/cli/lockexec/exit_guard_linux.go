@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -69,9 +70,10 @@ func startExitGuard(commandPID, listener int, warn func(text string)) (killAll f
 }
 
 func (g *exitGuard) scanPeriodically() {
+	runtime.LockOSThread() // The thread's CPU time excludes the waits on a busy machine.
 	for interval := minScanInterval; ; {
 		time.Sleep(interval)
-		start := time.Now()
+		start := readThreadCPUTime()
 		g.mutex.Lock()
 		g.killMatching(hasExited)
 		g.mutex.Unlock()
@@ -79,8 +81,14 @@ func (g *exitGuard) scanPeriodically() {
 		for pids := listChildren(os.Getpid()); len(pids) > 0; pids = append(pids[1:], listChildren(pids[0])...) {
 			g.addProcess(pids[0])
 		}
-		interval = max(minScanInterval, scanCostDivisor*time.Since(start))
+		interval = max(minScanInterval, scanCostDivisor*(readThreadCPUTime()-start))
 	}
+}
+
+func readThreadCPUTime() time.Duration {
+	var elapsed unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &elapsed) // It fails only for a wrong clock.
+	return time.Duration(elapsed.Nano())
 }
 
 func hasExited(process *guardedProcess) bool {
