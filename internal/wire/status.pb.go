@@ -549,7 +549,9 @@ type NodeStatus struct {
 	// probed_revision is a Raft index after which the node has begun and completed a log write.
 	ProbedRevision *uint64 `protobuf:"varint,19,opt,name=probed_revision,json=probedRevision,proto3,oneof" json:"probed_revision,omitempty"`
 	// is_ahead_of_map is set if the node's report shows a partition or an epoch that the controller has yet to adopt.
-	IsAheadOfMap  bool   `protobuf:"varint,20,opt,name=is_ahead_of_map,json=isAheadOfMap,proto3" json:"is_ahead_of_map,omitempty"`
+	IsAheadOfMap bool `protobuf:"varint,20,opt,name=is_ahead_of_map,json=isAheadOfMap,proto3" json:"is_ahead_of_map,omitempty"`
+	// relay_address is that of the node or controller member that passed the node's last report on to the leader, or empty.
+	RelayAddress  string `protobuf:"bytes,21,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
 	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -725,6 +727,13 @@ func (x *NodeStatus) GetIsAheadOfMap() bool {
 	return false
 }
 
+func (x *NodeStatus) GetRelayAddress() string {
+	if x != nil {
+		return x.RelayAddress
+	}
+	return ""
+}
+
 func (x *NodeStatus) GetZone() string {
 	if x != nil {
 		return x.Zone
@@ -752,7 +761,9 @@ type PartitionStatus struct {
 	// excluded_member is the absent replica whose exclusion is confirmed, or empty.
 	ExcludedMember string `protobuf:"bytes,13,opt,name=excluded_member,json=excludedMember,proto3" json:"excluded_member,omitempty"`
 	// is_lost is set if the partition serves again only after an accepted loss.
-	IsLost        bool `protobuf:"varint,14,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	IsLost bool `protobuf:"varint,14,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// next_members names the members after change, and is empty if there is no change.
+	NextMembers   []string `protobuf:"bytes,15,rep,name=next_members,json=nextMembers,proto3" json:"next_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +896,13 @@ func (x *PartitionStatus) GetIsLost() bool {
 	return false
 }
 
+func (x *PartitionStatus) GetNextMembers() []string {
+	if x != nil {
+		return x.NextMembers
+	}
+	return nil
+}
+
 type MemberStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1004,7 +1022,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x0eprevious_owner\x18\x03 \x01(\tR\rpreviousOwner\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\xb2\x05\n" +
+	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\xd7\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1033,9 +1051,10 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\vis_retiring\x18\x12 \x01(\bR\n" +
 	"isRetiring\x12,\n" +
 	"\x0fprobed_revision\x18\x13 \x01(\x04H\x00R\x0eprobedRevision\x88\x01\x01\x12%\n" +
-	"\x0fis_ahead_of_map\x18\x14 \x01(\bR\fisAheadOfMap\x12\x13\n" +
+	"\x0fis_ahead_of_map\x18\x14 \x01(\bR\fisAheadOfMap\x12#\n" +
+	"\rrelay_address\x18\x15 \x01(\tR\frelayAddress\x12\x13\n" +
 	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneB\x12\n" +
-	"\x10_probed_revision\"\xdb\x03\n" +
+	"\x10_probed_revision\"\xfe\x03\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1054,7 +1073,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\frecord_count\x18\v \x01(\x04R\vrecordCount\x12.\n" +
 	"\x13requests_per_second\x18\f \x01(\x04R\x11requestsPerSecond\x12'\n" +
 	"\x0fexcluded_member\x18\r \x01(\tR\x0eexcludedMember\x12\x17\n" +
-	"\ais_lost\x18\x0e \x01(\bR\x06isLost\"b\n" +
+	"\ais_lost\x18\x0e \x01(\bR\x06isLost\x12!\n" +
+	"\fnext_members\x18\x0f \x03(\tR\vnextMembers\"b\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
