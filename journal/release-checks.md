@@ -50,7 +50,7 @@ No seed reported a violation of safety. A failed seed ends before the last check
 |---|---|---|
 | `permits`, 1799570294000094 at `ce433024`, and 1799572850015308 at `cf928088` | Waited 10 s for a rejected permit | The scenario's own precondition, before any fault. Both delay 3% of the messages by up to 2.5 s or more. Hundreds of calls were answered, but the scenario counted no rejection. |
 | `random-sessions`, 1799572850014668, at `cf928088` | A session's key remains after its hosts have stopped | The seed has a TTL of 208 ms, and commits that take 250 to 400 ms. An acquisition repeats its first renewal until one takes under half of the TTL, and this one had no deadline. It sent renewals for 250 s, and never returned. |
-| `random-rollbacks`, 1799572850020905, at `cf928088` | Waited 2 minutes for the members to follow one leader | **Not found.** One member of five got another disk 0.15 s after a recovery had formed its group. It followed the new leader, then logged that a recovery had replaced its group, left it, and joined no other. The four others kept a leader. |
+| `random-rollbacks`, 1799572850020905, at `cf928088` | Waited 2 minutes for the members to follow one leader | **Not found.** One member of five got another disk 0.15 s after a recovery had formed its group. It followed the new leader, then logged that a recovery had replaced its group, left it, and joined no other. The four others kept a leader. [Found later](bugs/member-waits-for-a-lost-group.md). |
 
 The last two are [known issues](../docs/known-issues.md). `OpenSession` and `TryLock` have the client's timeout, so only a call that waits can renew without end.
 

@@ -89,6 +89,7 @@ func selectCurrentReplies(replies map[string]*wire.ProbeReply, successor groupID
 
 func (m *Member) finishDiscoveryRound() {
 	d := &m.discovery
+	m.forgetLostSuccessor(d.replies)
 	inCluster := selectCurrentReplies(d.replies, m.successor)
 	d.lastReplies = d.replies
 	m.startDiscoveryRound()

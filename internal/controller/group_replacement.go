@@ -62,6 +62,20 @@ func (m *Member) leaveGroup() {
 	m.startDiscovery()
 }
 
+// forgetLostSuccessor lets a member that has left its group join an earlier one that has a leader, if neither replies nor
+// the nodes show the later group. All its members can have returned to old disks.
+func (m *Member) forgetLostSuccessor(replies map[string]*wire.ProbeReply) {
+	if m.machine != nil || len(selectCurrentReplies(replies, m.successor)) > 0 ||
+		slices.ContainsFunc(m.survey.listNodes(m.host.Now()), func(node nodeKind) bool { return node.group == m.successor }) {
+		return
+	}
+	for _, reply := range replies {
+		if reply.HasLeader && getReplyGroupID(reply).isReplacedBy(m.successor) {
+			m.successor = groupID{}
+		}
+	}
+}
+
 // recoverGroup takes the next step of a recovery of the cluster clusterID, or of any if that is 0.
 // As in a bootstrap, only the first of the peers forms the group, and the others then join it.
 func (m *Member) recoverGroup(clusterID uint64) (waitingFor string, err error) {

@@ -225,3 +225,13 @@ func TestNewGroupIgnoresRaftMessagesOfTheFormerOne(t *testing.T) {
 		t.Errorf("term %d after a heartbeat of generation 0, expected %d", h.member.getTerm(), term)
 	}
 }
+
+// All members can return to old images just after a recovery, whose last message then reaches one of them.
+func TestMemberRejoinsItsGroupIfTheLaterOneNoLongerExists(t *testing.T) {
+	c, node := newClusterWithNode(t, 1, 3)
+	follower := c.listOthers(c.findLeader())[0]
+	delayed := &wire.Envelope{ClusterId: node.ClusterId, GroupGeneration: 7, Consensus: mustSucceed((&wire.ConsensusMessage{From: 1}).MarshalVT())}
+	follower.enter(func(m *Member) { assertSuccess(m.HandleMessage(mustSucceed(delayed.MarshalVT()))) })
+	c.waitUntil("the member to leave its group", func() bool { return follower.member.machine == nil })
+	c.waitForConvergence()
+}
