@@ -61,7 +61,7 @@ a tie between candidates selects the first member, and the script had always cha
 | **Log the mismatch and its epoch in the copy's state** | Chosen. It costs one record for each change of the result. Both runs that had failed then passed twice, and `TestMismatchOutlastsARestart` fails without it. |
 
 Two gaps remained. A copy that has never been compared can become the owner, which [the next section](#a-copy-that-has-diverged-on-its-disk) narrows. And, by reasoning only: after such a rollback,
-a replica that promises a later epoch before its first report no longer reports the mismatch.
+a replica that promises a later epoch before its first report no longer reports the mismatch. That was [fixed later](bugs/promise-hides-hash-mismatch.md).
 
 ## A copy that has diverged on its disk
 

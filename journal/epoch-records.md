@@ -87,7 +87,8 @@ promise, and can form a quorum with the third member. Closing that needs a resta
 B, C and the controller have the same disks, and receive the same messages, in both. So they serve in both or in neither. If they serve, history 2 has two owners and loses writes.
 If they do not, every reboot beside an absent node stops a partition that has two intact copies. A marker tells a crash from an old disk, but no marker survives a reboot.
 The other witnesses are A, and nodes that none of the three has heard of, so asking them means waiting for absent nodes. We chose to serve.
-This is an argument. The search `LIMIT_CONTROLLER_AND_MEMBER_FORGET_TOGETHER` shows only that the present rules fail under both faults.
+This is an argument. The search that is now `MUTANT_NO_DOUBT` shows only that these rules fail under both faults.
+[The doubt](doubt.md) later reversed that choice, for a controller that cannot prove its history.
 
 It does not cover the two other triggers. A node that left under release 0.3.0 has no record, because that release wrote none, and no later code can create it.
 A former member with an *empty* disk could be stopped by giving each disk its own ID, [at the cost of the replacement of disks](bugs/emptied-former-member-joins-a-former-owner.md).

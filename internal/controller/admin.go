@@ -216,6 +216,9 @@ func (m *Member) bootstrap(request *wire.GroupRequest) (waitingFor string, err e
 	if !m.view.isLeader {
 		return "", redirectError{m.getLeaderAddress()}
 	}
+	if !m.machine.PermitPlacement() || m.awaitsProvenFollowers() {
+		return "the other members to catch up", nil
+	}
 	return "", nil
 }
 

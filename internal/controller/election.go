@@ -80,6 +80,7 @@ func (m *Member) tickRaft() {
 func (m *Member) tickLeader() {
 	m.handleLeaderContact(m.getID())
 	m.election.leaderTicks++
+	m.advanceTermProof() // A transfer of the leadership can have prevented a proposal.
 	// A member notices a stalled disk only in a write, so an idle group gets an empty entry.
 	if m.host.Now()-m.store.enqueuedAt >= idleWriteInterval && m.store.isIdle() && m.canPropose() {
 		assertSuccess(m.node.Propose(nil))

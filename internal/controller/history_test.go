@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
+
+const doubtPrefix = "doubt"
 
 // history holds what any process has ever observed, which no later one may contradict.
 type history struct {
@@ -23,8 +26,11 @@ type history struct {
 	lastCommandIndex uint64
 }
 
-// groupNumber is an index or a term of the group with generation.
-type groupNumber struct{ generation, number uint64 }
+// groupNumber is an index or a term of group.
+type groupNumber struct {
+	group  groupID
+	number uint64
+}
 
 func newHistory() history {
 	return history{digests: map[groupNumber]uint64{}, leaders: map[groupNumber]uint64{}}
@@ -36,7 +42,9 @@ type recordingMachine struct {
 	cluster        *testCluster
 	member         *Member
 	index, digest  uint64
-	proposals      [][]byte
+	// doubt is the random number in the last command from EncodeDoubt.
+	doubt     uint64
+	proposals [][]byte
 	// isForked exempts the machine from the comparison.
 	isForked bool
 }
@@ -45,7 +53,9 @@ func (r *recordingMachine) Apply(index uint64, command []byte) error {
 	if index != r.index+1 {
 		r.cluster.t.Fatalf("%s applied index %d after %d", r.member.config.Name, index, r.index)
 	}
-	if len(command) > 0 {
+	if number, isDoubt := bytes.CutPrefix(command, []byte(doubtPrefix)); isDoubt {
+		r.doubt = binary.BigEndian.Uint64(number)
+	} else if len(command) > 0 {
 		r.cluster.history.lastCommandIndex = max(r.cluster.history.lastCommandIndex, index)
 	}
 	r.record(index, xxh3.HashSeed(command, r.digest))
@@ -57,7 +67,7 @@ func (r *recordingMachine) record(index, digest uint64) {
 		r.index, r.digest = index, digest
 		return
 	}
-	c, key := r.cluster, groupNumber{r.member.getGroupGeneration(), index}
+	c, key := r.cluster, groupNumber{getGroupID(r.member.store.state.Membership), index}
 	if expected, exists := c.history.digests[key]; exists && expected != digest {
 		c.t.Fatalf("at %v: %s has digest %x at index %d, expected %x", c.now, r.member.config.Name, digest, index, expected)
 	}
@@ -65,11 +75,12 @@ func (r *recordingMachine) record(index, digest uint64) {
 }
 
 func (r *recordingMachine) MarshalSnapshot() []byte {
-	return binary.BigEndian.AppendUint64(nil, r.digest)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.digest), r.doubt)
 }
 
 func (r *recordingMachine) RestoreSnapshot(index uint64, data []byte) error {
 	r.record(index, binary.BigEndian.Uint64(data))
+	r.doubt = binary.BigEndian.Uint64(data[8:])
 	return nil
 }
 
@@ -79,7 +90,7 @@ func (r *recordingMachine) SetGroup(isLeader bool, _ string, _ []string) {
 		return
 	}
 	c, term, nonce := r.cluster, r.member.view.term, r.member.config.Nonce
-	key := groupNumber{r.member.getGroupGeneration(), term}
+	key := groupNumber{getGroupID(r.member.store.state.Membership), term}
 	if other, exists := c.history.leaders[key]; exists && other != nonce {
 		c.t.Fatalf("at %v: %s is the second leader of term %d", c.now, r.member.config.Name, term)
 	}
@@ -96,6 +107,14 @@ func (r *recordingMachine) GetClusterVersion() ids.ClusterVersion {
 func (*recordingMachine) RaiseClusterVersion(ids.ClusterVersion) {}
 
 func (r *recordingMachine) GetHistoryDigest() uint64 { return r.digest }
+
+func (r *recordingMachine) GetDoubt() uint64 { return r.doubt }
+
+func (r *recordingMachine) EncodeDoubt() []byte {
+	return binary.BigEndian.AppendUint64([]byte(doubtPrefix), r.member.config.Nonce+r.member.getTerm())
+}
+
+func (*recordingMachine) PermitPlacement() bool { return true }
 
 func (r *recordingMachine) PostponePlans(deadline time.Duration) { r.postponedUntil = deadline }
 

@@ -20,6 +20,9 @@ type stateMachine interface {
 	GetClusterVersion() ids.ClusterVersion
 	RaiseClusterVersion(groupVersion ids.ClusterVersion)
 	GetHistoryDigest() uint64
+	GetDoubt() uint64
+	EncodeDoubt() []byte
+	PermitPlacement() bool
 	TakeProposal() []byte
 	HandleEnvelope(envelope *wire.Envelope)
 	HandleAdmin(connection host.Connection, callID uint64, request *wire.AdminRequest)

@@ -38,6 +38,7 @@ type Member struct {
 	peers       peerTable
 	view        leaderView
 	election    electionTimers
+	proof       termProof
 	discovery   discovery
 	migration   migrationGuard
 	survey      survey

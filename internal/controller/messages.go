@@ -64,7 +64,8 @@ func (m *Member) sendRaft(message *raftpb.Message) {
 			m.awaitElection(message.GetTerm())
 		}
 	}
-	m.send(m.getAddress(message.GetTo()), channel, &wire.ConsensusMessage{Raft: mustSucceed(proto.Marshal(message))})
+	m.send(m.getAddress(message.GetTo()), channel,
+		&wire.ConsensusMessage{Raft: mustSucceed(proto.Marshal(message)), ProvenDoubt: m.getSentProof(message)})
 }
 
 func (m *Member) handleConsensus(envelope *wire.Envelope) error {
@@ -126,6 +127,7 @@ func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessag
 		}
 		if m.node != nil && m.removalCommit == nil && raftMessage.GetTo() == m.getID() {
 			if m.isForked = m.isForked || m.isForkedFrom(message, raftMessage); !m.isForked {
+				m.observeProof(message, raftMessage)
 				m.handleRaftMessage(raftMessage)
 			}
 		}

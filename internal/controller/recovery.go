@@ -114,6 +114,9 @@ func (m *Member) buildProbeReply(round uint64) *wire.ProbeReply {
 	} else {
 		reply.Term, reply.Last, reply.PendingGroups = m.getTerm(), m.store.getLastPosition(), m.listPendingGroups()
 	}
+	if m.node != nil && state.Floor == nil {
+		reply.ProvenDoubt = state.ProvenDoubt
+	}
 	return reply
 }
 
@@ -226,14 +229,14 @@ func (m *Member) advanceRecovery() {
 	m.hasLostMajority = false
 	if m.node == nil {
 		state.Term, state.Vote, state.Floor, state.IsRecovering = max(state.Term, round.probe.FenceTerm), m.getID(), floor, false
-		state.Shutdown = nil
+		state.Shutdown, state.ProvenDoubt = nil, m.proveFloor(floor)
 		m.logger.Info("recovered", "term", state.Term, "floor_term", floor.GetTerm(), "floor_index", floor.GetIndex())
 		// Raft's votes and acknowledgements queue behind this write.
 		m.store.saveState()
 		m.startRaft()
 		round.probe.IsRecovering = false
 	} else if isBelow(floor, state.Floor) {
-		state.Floor = floor
+		state.Floor, state.ProvenDoubt = floor, m.proveFloor(floor)
 	}
 	m.clearFloorIfReached()
 }
@@ -282,9 +285,8 @@ func (m *Member) computeFloor() *wire.RaftPosition {
 			// The earlier groups have not committed this one, so nobody has applied it.
 			continue
 		}
-		voters := listVoters(group)
 		var positions, incompletePositions []*wire.RaftPosition
-		for _, voter := range voters {
+		for _, voter := range listVoters(group) {
 			switch reply := m.recovery.replies[voter.Id]; {
 			case reply == nil:
 			case m.isSecondLoss(reply):
@@ -294,17 +296,22 @@ func (m *Member) computeFloor() *wire.RaftPosition {
 			}
 		}
 		slices.SortFunc(positions, comparePositions)
-		neededCount := len(voters) - getMajority(len(voters)) + 1
-		if group == m.newestGroup {
-			// Entries after a change can have committed under the group before it. A majority intersects that group's majorities too.
-			neededCount = getMajority(len(voters))
-		}
-		if len(positions) >= neededCount {
+		if neededCount := m.countFloorReplies(group); len(positions) >= neededCount {
 			positions, incompletePositions = positions[:neededCount], nil
 		}
 		floor = slices.MaxFunc(append(slices.Concat(positions, incompletePositions), floor), comparePositions)
 	}
 	return floor
+}
+
+// countFloorReplies returns the number of voters of group whose positions cover every commit under it.
+func (m *Member) countFloorReplies(group *wire.Group) int {
+	voterCount := len(listVoters(group))
+	if group == m.newestGroup {
+		// Entries after a change can have committed under the group before it. A majority intersects that group's majorities too.
+		return getMajority(voterCount)
+	}
+	return voterCount - getMajority(voterCount) + 1
 }
 
 func (m *Member) clearFloorIfReached() {

@@ -38,7 +38,7 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 // leaderView is what the machine was last told.
 type leaderView struct {
 	term, leaderID, groupVersion uint64
-	// isLeader is set once the member has applied an entry of the term that it leads.
+	// isLeader is set once the member has applied an entry of the term that it leads, and has completed its termProof.
 	isLeader bool
 }
 
@@ -141,6 +141,7 @@ func (m *Member) applyCommitted(message *raftpb.Message) {
 		}
 	}
 	m.deliver(message.GetResponses()...)
+	m.advanceTermProof()
 	m.publishView()
 	m.saveSnapshotIfDue()
 	m.shutDownIfRemoved()
@@ -166,7 +167,7 @@ func (m *Member) publishView() {
 	if m.node != nil {
 		status := m.node.BasicStatus()
 		view.term, view.leaderID = status.GetTerm(), status.Lead
-		view.isLeader = status.RaftState == raft.StateLeader && m.applied.Term == view.term
+		view.isLeader = status.RaftState == raft.StateLeader && m.proof.term == view.term && m.proof.isComplete
 	}
 	if view == m.view {
 		return

@@ -87,6 +87,9 @@ func TestMismatchIsReportedOnlyInItsEpoch(t *testing.T) {
 	if report := replica.ListCopyReports()[0]; report.PromisedEpoch != 2 || report.HasHashMismatch {
 		t.Errorf("report {%v}, expected promised_epoch 2 and no has_hash_mismatch", report)
 	}
+	if report := replica.ListCopyReports()[0]; report.HashMismatchEpoch != 1 || !report.AwaitsHashComparison {
+		t.Errorf("report {%v}, expected hash_mismatch_epoch 1 and awaits_hash_comparison", report)
+	}
 }
 
 // After a rollback of the controller, only the node knows that its copy must not become the owner.

@@ -21,6 +21,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 		}
 	}
 	n.clusterVersion = max(n.clusterVersion, ids.ClusterVersion(update.ClusterVersion))
+	n.applyDoubtChange(update.DoubtChange)
 	n.learnRestoreState(update.Restore)
 	n.mergeClusterKeys(update.ClusterKeys)
 	n.controller.handleMapUpdate(update, n.host.Now())
@@ -44,6 +45,9 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 	var owners formerOwners
 	mayChangePeers := false
 	for _, info := range update.Partitions {
+		if n.partitions.isForeign(info) {
+			continue
+		}
 		id := routing.Partition(info.Partition)
 		n.partitionMap.trackLostSplits(info, n.partitions.table.IsSplit(id))
 		if known, _ := n.partitionMap.Get(id); n.isNewer(info, known) && n.partitionMap.Set(id, info) {

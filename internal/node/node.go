@@ -45,6 +45,8 @@ type Node struct {
 	sessions     sessionChecker
 	ledger       *admission.Ledger[replyAddress]
 
+	// doubt is the controller's, as the node has last learned it.
+	doubt          uint64
 	incidentWindow incidentWindow
 	// unversionedReply is a successful RegisterReply without a cluster version, or nil.
 	unversionedReply *wire.Envelope

@@ -55,9 +55,12 @@ func newPartitionSet(n *Node) *partitionSet {
 	return s
 }
 
-// markRecovering withdraws every copy from its quorums until an owner has caught it up.
-func (s *partitionSet) markRecovering() {
+// markRecovering withdraws each copy that the marker does not prove from its quorums, until an owner has caught it up.
+func (s *partitionSet) markRecovering(isMarkerValid bool, doubt uint64) {
 	for _, p := range s.partitionList {
+		if isMarkerValid && p.copy.HasSeenDoubt(doubt) {
+			continue
+		}
 		p.copy.MarkRecovering()
 		if s.log.hasLostRecords {
 			p.copy.MarkPartial()

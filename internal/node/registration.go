@@ -117,15 +117,17 @@ func (n *Node) completeRegistration(clusterID uint64, reply *wire.RegisterReply)
 	for _, s := range n.shards {
 		s.replication.Self, s.replication.Incarnation = n.self, n.incarnation
 	}
+	n.setDoubt(reply.Doubt)
 	isProven := n.log.isProvenCurrent(reply.PreviousIncarnation)
 	if isProven {
 		n.counters.MarkerRestarts++
-	} else {
-		n.partitions.markRecovering()
 	}
+	n.partitions.markRecovering(isProven, reply.Doubt)
 	n.startStorage()
 	for _, departure := range reply.Departures {
-		n.partitions.restoreDeparture(routing.Partition(departure.Partition), departure)
+		if !n.partitions.isForeign(&wire.PartitionInfo{Active: departure.Successor}) {
+			n.partitions.restoreDeparture(routing.Partition(departure.Partition), departure)
+		}
 	}
 	now := n.host.Now()
 	n.housekeepingAt, n.peers.detector.tickedAt = now, now

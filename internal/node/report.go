@@ -67,6 +67,7 @@ func (n *Node) sendReport(now time.Duration) {
 	}
 	report.Links = n.peers.delays.listLinkReports(n.peers.detector.shared, l.drops.hasRecentDrops(n.config.CountDroppedDatagrams, now))
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
+	report.Doubt, report.Placement = n.doubt, n.partitions.findPlacement()
 	report.Authorities = n.mergeClusterKeys(nil)
 	report.ClusterKeys, report.OwnershipLimits = n.config.ClusterKeys.Export(now), l.ownershipLimits
 	n.addRegistry(report)
@@ -136,7 +137,8 @@ func (p *partition) updateReport() {
 	r, state, log := &p.report, p.copy.GetState(), p.copy.Log()
 	r.Partition, r.InfoRevision, r.PromisedEpoch = uint64(p.id), p.info.GetRevision(), uint64(state.Promised)
 	r.HasCopy, r.IsCurrent, r.Records = state.HasCopy, p.copy.IsCurrent(), state.Records
-	r.HasHashMismatch, r.AwaitsHashComparison = p.hasHashMismatch && p.comparedHashEpoch == state.Promised, p.awaitsHashComparison
+	r.HasHashMismatch, r.HashMismatchEpoch = p.hasHashMismatch && p.comparedHashEpoch == state.Promised, uint64(p.getHashMismatchEpoch())
+	r.AwaitsHashComparison = p.awaitsHashComparison || p.hasHashMismatch && !r.HasHashMismatch
 	r.IsPartial, r.CopiedIndex, r.HashMatchedIndex = state.IsPartial, uint64(state.CopiedIndex), 0
 	if p.matchedHashAt.Epoch == state.Promised {
 		r.HashMatchedIndex = uint64(p.matchedHashAt.Index)

@@ -23,10 +23,10 @@ func computeChecksum(entries []byte, fields ...uint64) uint32 {
 	return max(uint32(sum), 1)
 }
 
-// ComputeAppendChecksum covers the fields of m other than its checksum.
+// ComputeAppendChecksum covers the fields of m other than its checksum. Doubt has no term of its own, since release 0.4.0 lacks it.
 func ComputeAppendChecksum(m *wire.Append) uint32 {
 	return computeChecksum(m.Entries,
-		m.Partition, m.Epoch, m.PreviousEpoch, m.PreviousIndex, m.CommitIndex, m.ReleaseIndex, m.CatchUpIndex, m.HashIndex, m.StateHash)
+		m.Partition, m.Epoch, m.PreviousEpoch, m.PreviousIndex, m.CommitIndex, m.ReleaseIndex, m.CatchUpIndex^m.Doubt, m.HashIndex, m.StateHash)
 }
 
 func computeFetchReplyChecksum(m *wire.FetchReply) uint32 {

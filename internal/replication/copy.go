@@ -54,8 +54,10 @@ type Storage interface {
 type Config struct {
 	Self        ids.Node
 	Incarnation ids.Incarnation
-	Peers       Peers
-	Background  Background
+	// Doubt is the controller's, as the node has last learned it.
+	Doubt      uint64
+	Peers      Peers
+	Background Background
 	// MaxAppendBytes is the size at which a message or log record takes no further entry.
 	MaxAppendBytes int
 	// ActivationTimeout is the time for which a prepared owner waits for the controller before it serves provisionally.

@@ -36,10 +36,10 @@ func ListParticipants(info *wire.PartitionInfo) []uint32 {
 }
 
 // MustDelete reports whether info orders this node to delete its copy. A target may need to seal the learner of an
-// abandoned move.
+// abandoned move, and a partition in doubt can have had a later epoch.
 func (c *Copy) MustDelete(info *wire.PartitionInfo) bool {
 	return c.state.HasCopy && info.IsComplete && info.Target == nil && c.state.Promised <= ids.Epoch(info.Active.GetNumber()) &&
-		!slices.Contains(ListParticipants(info), uint32(c.config.Self))
+		info.Active.GetDoubt() == c.config.Doubt && !slices.Contains(ListParticipants(info), uint32(c.config.Self))
 }
 
 // Reconfigure acts on the controller's newest information about the partition.

@@ -13,7 +13,7 @@ import (
 
 // IsSameEpoch reports whether a and b are one epoch, and not two that a controller has given one number.
 func IsSameEpoch(a, b *wire.EpochInfo) bool {
-	return a.Number == b.Number && a.Owner == b.Owner && a.OwnerIncarnation == b.OwnerIncarnation &&
+	return a.Number == b.Number && a.Owner == b.Owner && a.OwnerIncarnation == b.OwnerIncarnation && a.Doubt == b.Doubt &&
 		slices.Equal(a.Members, b.Members)
 }
 

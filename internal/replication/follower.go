@@ -175,7 +175,10 @@ func (c *Copy) sendAppend(f *follower, entries []byte) {
 	message := c.config.Peers.AddAppend(f.node, len(entries))
 	c.fillAppend(message, f.sentIndex, entries)
 	message.Epoch, message.CatchUpIndex = o.epoch.Number, uint64(f.catchUpIndex)
-	message.HashIndex, message.StateHash = 0, 0
+	message.HashIndex, message.StateHash, message.Doubt = 0, 0, 0
+	if !f.isCurrent {
+		message.Doubt = o.epoch.Doubt
+	}
 	if !f.hasStateHash && o.hashIndex != 0 {
 		message.HashIndex, message.StateHash, f.hasStateHash = uint64(o.hashIndex), o.stateHash, f.state == stateStreaming
 	}

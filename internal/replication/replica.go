@@ -35,7 +35,7 @@ func (c *Copy) HandleAppend(from ids.Node, message *wire.Append) error {
 	c.learnIndexes(message, last)
 	c.observeBacklog(message, last)
 	c.requestAcknowledgement(from, last)
-	if c.matchIndex >= ids.LogIndex(message.CatchUpIndex) {
+	if c.matchIndex >= ids.LogIndex(message.CatchUpIndex) && message.Doubt == c.config.Doubt {
 		c.markCurrent()
 	}
 	return nil

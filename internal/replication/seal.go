@@ -62,6 +62,8 @@ func (c *Copy) sendSeals() {
 // HandleSeal promises and stores a new owner's epoch, and reports the log's last position once all three are durable.
 func (c *Copy) HandleSeal(from ids.Node, seal *wire.Seal) {
 	switch {
+	case seal.Target.GetDoubt() != c.config.Doubt:
+		return
 	case seal.Target == nil:
 		if !c.acceptEpoch(seal.Epoch) {
 			return
@@ -174,10 +176,10 @@ func (c *Copy) hasSealedPendingMoves() bool {
 	return !slices.ContainsFunc(o.adoption.pendingMoves, func(move *wire.EpochInfo) bool {
 		tally := o.tallyReplies(move, c.config.Peers.IsRemoved)
 		// No copy is current before a partition's first epoch.
-		hasQuorum := tally.currentCount >= quorumSize || o.previous == nil && tally.replyCount >= quorumSize
-		// Two members whose removal the controller had lost can have left in later epochs.
-		lacksWitness := tally.replyCount < quorumSize && !o.epoch.AcceptsLoss &&
-			slices.ContainsFunc(move.Members, func(member uint32) bool { return c.config.Peers.IsRemovalAdopted(ids.Node(member)) })
+		hasQuorum := tally.currentCount >= quorumSize || o.previous == nil && !o.isInDoubt(move) && tally.replyCount >= quorumSize
+		// Two removed members can have left in later epochs, if the controller has lost changes.
+		lacksWitness := tally.replyCount < quorumSize && !o.epoch.AcceptsLoss && (o.previous != nil && o.isInDoubt(move) ||
+			slices.ContainsFunc(move.Members, func(member uint32) bool { return c.config.Peers.IsRemovalAdopted(ids.Node(member)) }))
 		return !hasQuorum && tally.isAwaitingReply || lacksWitness
 	})
 }
@@ -191,15 +193,16 @@ func (c *Copy) completeSeal() bool {
 		return !o.tallyReplies(o.epoch, nil).isAwaitingReply
 	}
 	tally := o.tallyReplies(o.previous, nil)
+	hasShortcuts := !o.isInDoubt(o.previous)
 	switch {
 	case tally.replyCount < quorumSize && tally.isAwaitingReply:
 		// The two other members can have had an epoch that the controller has lost, or can get one after it loses this.
 		return false
 	case tally.currentCount >= quorumSize:
 		counters.SealsByCurrentPair++
-	case tally.hasServingOwner:
+	case hasShortcuts && tally.hasServingOwner:
 		counters.SealsByOwner++
-	case tally.remainingCurrentCount > 0, tally.remainingCopyCount >= quorumSize:
+	case hasShortcuts && (tally.remainingCurrentCount > 0 || tally.remainingCopyCount >= quorumSize):
 		counters.SealsByExclusion++
 	case tally.isAwaitingReply:
 		return false

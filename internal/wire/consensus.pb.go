@@ -396,7 +396,8 @@ type ConsensusMessage struct {
 	HistoryDigest uint64 `protobuf:"fixed64,12,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
 	// zone is the sender's --zone, and is only for GroupMemberStatus.
 	Zone string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
-	// proven_doubt is that of the sender's ControllerState. It accompanies a vote, and a message of a leader that serves.
+	// proven_doubt is that of the sender's ControllerState. It accompanies a vote, the answer to a heartbeat,
+	// and the appends and heartbeats of a leader that serves.
 	ProvenDoubt   *uint64 `protobuf:"varint,13,opt,name=proven_doubt,json=provenDoubt,proto3,oneof" json:"proven_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -680,16 +680,19 @@ type CopyReport struct {
 	IsSplitting bool `protobuf:"varint,23,opt,name=is_splitting,json=isSplitting,proto3" json:"is_splitting,omitempty"`
 	// records lets the controller adopt an activation that its map lacks.
 	Records *EpochRecords `protobuf:"bytes,24,opt,name=records,proto3" json:"records,omitempty"`
-	// awaits_hash_comparison is set from the node's start until the copy is compared with an owner, serves, or is replaced.
+	// awaits_hash_comparison is set from the node's start, or from a promise after a mismatch, until the copy is compared
+	// with an owner, serves, or is replaced.
 	AwaitsHashComparison bool `protobuf:"varint,25,opt,name=awaits_hash_comparison,json=awaitsHashComparison,proto3" json:"awaits_hash_comparison,omitempty"`
 	// lease_delay_ms is the remaining lease delay of the copy, or 0.
 	LeaseDelayMs uint64 `protobuf:"varint,30,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
 	// is_lease_delay_suspended is set until the sessions from before an accepted loss have been revoked.
 	IsLeaseDelaySuspended bool `protobuf:"varint,33,opt,name=is_lease_delay_suspended,json=isLeaseDelaySuspended,proto3" json:"is_lease_delay_suspended,omitempty"`
 	// memory_bytes is what the copy counts toward the memory quota. Only an owner sets it.
-	MemoryBytes   uint64 `protobuf:"varint,180,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MemoryBytes uint64 `protobuf:"varint,180,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// hash_mismatch_epoch is as in CopyState. Unlike has_hash_mismatch, it outlasts the promise of a later epoch.
+	HashMismatchEpoch uint64 `protobuf:"varint,34,opt,name=hash_mismatch_epoch,json=hashMismatchEpoch,proto3" json:"hash_mismatch_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
@@ -918,6 +921,13 @@ func (x *CopyReport) GetMemoryBytes() uint64 {
 	return 0
 }
 
+func (x *CopyReport) GetHashMismatchEpoch() uint64 {
+	if x != nil {
+		return x.HashMismatchEpoch
+	}
+	return 0
+}
+
 var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
@@ -987,7 +997,7 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
-	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xfa\b\n" +
+	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xaa\t\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -1023,7 +1033,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x16awaits_hash_comparison\x18\x19 \x01(\bR\x14awaitsHashComparison\x12$\n" +
 	"\x0elease_delay_ms\x18\x1e \x01(\x04R\fleaseDelayMs\x127\n" +
 	"\x18is_lease_delay_suspended\x18! \x01(\bR\x15isLeaseDelaySuspended\x12\"\n" +
-	"\fmemory_bytes\x18\xb4\x01 \x01(\x04R\vmemoryBytes*\xbe\x01\n" +
+	"\fmemory_bytes\x18\xb4\x01 \x01(\x04R\vmemoryBytes\x12.\n" +
+	"\x13hash_mismatch_epoch\x18\" \x01(\x04R\x11hashMismatchEpoch*\xbe\x01\n" +
 	"\n" +
 	"OwnerPhase\x12\x14\n" +
 	"\x10OWNER_PHASE_NONE\x10\x00\x12\x17\n" +

@@ -220,6 +220,7 @@ func (m *CopyReport) CloneVT() *CopyReport {
 	r.LeaseDelayMs = m.LeaseDelayMs
 	r.IsLeaseDelaySuspended = m.IsLeaseDelaySuspended
 	r.MemoryBytes = m.MemoryBytes
+	r.HashMismatchEpoch = m.HashMismatchEpoch
 	if rhs := m.InSyncFollowers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -612,6 +613,9 @@ func (this *CopyReport) EqualVT(that *CopyReport) bool {
 		return false
 	}
 	if this.IsLeaseDelaySuspended != that.IsLeaseDelaySuspended {
+		return false
+	}
+	if this.HashMismatchEpoch != that.HashMismatchEpoch {
 		return false
 	}
 	if this.MemoryBytes != that.MemoryBytes {
@@ -1209,6 +1213,13 @@ func (m *CopyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.HashMismatchEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HashMismatchEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsLeaseDelaySuspended {
 		i--
 		if m.IsLeaseDelaySuspended {
@@ -1753,6 +1764,9 @@ func (m *CopyReport) SizeVT() (n int) {
 	}
 	if m.IsLeaseDelaySuspended {
 		n += 3
+	}
+	if m.HashMismatchEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HashMismatchEpoch))
 	}
 	if m.MemoryBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryBytes))
@@ -3851,6 +3865,25 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeaseDelaySuspended = bool(v != 0)
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashMismatchEpoch", wireType)
+			}
+			m.HashMismatchEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashMismatchEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemoryBytes", wireType)
@@ -5985,6 +6018,25 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLeaseDelaySuspended = bool(v != 0)
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashMismatchEpoch", wireType)
+			}
+			m.HashMismatchEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashMismatchEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemoryBytes", wireType)

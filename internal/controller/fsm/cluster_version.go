@@ -35,6 +35,8 @@ func (l *leader) observeClusterVersion(summary *wire.ClusterSummary) {
 	version := min(ids.ClusterVersion(summary.GetClusterVersion()), ids.MaxClusterVersion)
 	if version > max(l.ClusterVersion, ids.MinClusterVersion) && !l.planner.Proposer.IsVersionProposed {
 		l.proposeClusterVersion(version)
+		// The election could not raise a doubt below that version.
+		l.planner.Proposer.GetCommand().RaisesDoubt = version >= ids.ClusterVersion5
 	}
 }
 

@@ -100,6 +100,19 @@ func TestFailoverPrefersACopyThatHasBeenComparedSinceItsRestart(t *testing.T) {
 	}
 }
 
+// The controller has no record of the mismatch, as after a rollback.
+func TestReplicaThatPromisesALaterEpochBeforeItReportsItsMismatchIsNoSuccessor(t *testing.T) {
+	for wrongIndex := range 2 {
+		c := newSinglePartitionCluster(t, 3)
+		p, owner, first, second := c.getMembers()
+		wrong := []*modelNode{first, second}[wrongIndex]
+		owner.kill()
+		wrong.copies[0].promise(p.Info.Active.Number + 1)
+		wrong.copies[0].HashMismatchEpoch = p.Info.Active.Number
+		c.expectNoEpochAt(wrong)
+	}
+}
+
 func TestOutvotedOwnerIsNotSelectedAgain(t *testing.T) {
 	c := newSinglePartitionCluster(t, 3)
 	_, owner, first, second := c.getMembers()

@@ -85,6 +85,9 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 	case l.health.GetReport(n) != nil && report.Sequence <= l.health.GetReport(n).Sequence:
 		return
 	}
+	if !l.admitPlacement(n, report) {
+		return
+	}
 	l.counters.Reports++
 	l.health.StoreReport(n, report)
 	l.planner.Proposer.ProposeAdoptions(report)

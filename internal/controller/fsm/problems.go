@@ -87,11 +87,15 @@ func (s *statusReporter) listProblems(unhealthy []health.Partition, zones []*wir
 	if s.LacksPartitions() {
 		list.add(nil, "map_incomplete", "the controller has lost the records of some partitions, and no node with a copy has reported yet",
 			"start the nodes that are down, with the present --controllers")
+	} else if s.needsBootstrap() {
+		list.add(nil, "not_placed", "the controller has no partitions, and cannot prove that it has never placed any",
+			"if the cluster has served, start its nodes; only if it is new, run `"+s.describeBootstrapCommand()+"` again")
 	} else if requiredCount := s.GetRequiredNodeCount(); s.Partitions.Len() == 0 {
 		list.add(nil, "not_placed",
 			fmt.Sprintf("%d of the %d nodes that the first placement needs have registered", requiredCount-s.CountMissingNodes(), requiredCount),
 			"start the others with `epochkv node`")
 	}
+	s.addForeignPlacements(list)
 	s.addRestoreProblem(list)
 	s.addLeaseDelayProblem(list)
 	var degraded []*state.Partition
@@ -129,6 +133,10 @@ func (s *statusReporter) addOutage(list *problemList, p *state.Partition) {
 			"return to release 0.3.0, and follow the remedy in its `epochkv status`")
 	case s.planner.GetProgress(p).IsProposed || s.planner.IsSettling(p) || s.planner.GetProgress(p).Suspicion.IsRunning:
 		list.add(p, "partition_changing", "not serving while an epoch starts", "wait a moment")
+	case len(absent) > 0 && s.IsInDoubt(p):
+		list.add(p, "partition_waiting",
+			fmt.Sprintf("not serving: the controller may have lost changes, which only %s can rule out", strings.Join(names, " and ")),
+			s.describeRemedy(absent[0]))
 	case len(absent) > 0:
 		list.add(p, "partition_waiting",
 			fmt.Sprintf("not serving: too few current copies without %s", strings.Join(names, " and ")),

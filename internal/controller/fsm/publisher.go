@@ -141,7 +141,11 @@ func (m *mapPublisher) buildUpdate(n *state.Node, fromRevision uint64) *wire.Map
 	} else {
 		builder.addOwnChanges(n)
 	}
-	builder.addReportedChanges(m.health.GetReport(n))
+	report := m.health.GetReport(n)
+	if report != nil && report.Doubt != m.Doubt {
+		builder.update.DoubtChange = &wire.DoubtChange{ReportedDoubt: report.Doubt, Doubt: m.Doubt}
+	}
+	builder.addReportedChanges(report)
 	m.addSealedNodes(builder, n)
 	return builder.update
 }

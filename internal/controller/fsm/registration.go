@@ -84,7 +84,7 @@ func (r *registrar) answerRegister(address string, register *wire.Register) bool
 			register.Name)
 	case n.Nonce == register.Nonce:
 		reply.Node, reply.Incarnation, reply.PreviousIncarnation = n.Info.Node, n.Info.Incarnation, n.PreviousIncarnation
-		reply.RootCount, reply.Restore = r.Identity.RootCount, r.Restore
+		reply.RootCount, reply.Restore, reply.Doubt = r.Identity.RootCount, r.Restore, r.Doubt
 		reply.ClusterVersion, reply.Departures = uint32(r.ClusterVersion), n.Departures
 	case n.Info.Incarnation > register.SupersededIncarnation:
 		reply.Challenge = n.Info.Incarnation

@@ -53,6 +53,8 @@ type statusReporter struct {
 	health    *health.View
 	planner   *planner.Planner
 	messenger *messenger
+	// hasForeignPlacement is the result of admitPlacement for each node's last report.
+	hasForeignPlacement state.NodeTable[bool]
 }
 
 // surveyPartitions also returns the partitions that have a problem.

@@ -20,7 +20,7 @@ func (h *View) ListMismatchedMembers(p *state.Partition) (mismatched []uint32) {
 		report := h.FindCopy(member, p)
 		hasMatched := report.GetHashMatchedIndex() > 0 && report.PromisedEpoch == active.Number
 		// A mismatch of an earlier epoch concerns another owner.
-		hasMismatch := report.GetHasHashMismatch() && report.PromisedEpoch >= active.Number
+		hasMismatch := report.GetHasHashMismatch() && report.PromisedEpoch >= active.Number || report.GetHashMismatchEpoch() == active.Number
 		if hasMismatch && h.HasRecentReport(member) || isRecorded && (!hasMatched || hasMismatch) {
 			mismatched = append(mismatched, id)
 		}

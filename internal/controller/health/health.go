@@ -145,7 +145,7 @@ func (h *View) StoreReport(n *state.Node, report *wire.Report) {
 	clear(h.GetHealth(n).Copies)
 	h.GetHealth(n).HasHashMismatch = false
 	for _, copyReport := range report.Copies {
-		h.GetHealth(n).HasHashMismatch = h.GetHealth(n).HasHashMismatch || copyReport.HasHashMismatch
+		h.GetHealth(n).HasHashMismatch = h.GetHealth(n).HasHashMismatch || copyReport.HasHashMismatch || copyReport.HashMismatchEpoch != 0
 		h.GetHealth(n).Copies[routing.Partition(copyReport.Partition)] = copyReport
 	}
 	h.assessSpeed(n, elapsed)

@@ -181,9 +181,9 @@ func (h *View) HasLostCopy(p *state.Partition, member *state.Node) bool {
 	return member.Info.IsRemoved || h.GetReport(member) != nil && !HasWholeCopy(h.FindCopy(member, p))
 }
 
-// HasLostWrites reports whether fewer than two members of p have a copy, and its owner's process is gone.
+// HasLostWrites reports whether fewer than two members of p have a copy, and its owner's process is gone or in doubt.
 func (h *View) HasLostWrites(p *state.Partition) bool {
-	return !h.IsOwnerRegistered(p.Info.Active) && state.CountFunc(p.Info.Active.Members, func(id uint32) bool {
+	return (!h.IsOwnerRegistered(p.Info.Active) || h.IsInDoubt(p)) && state.CountFunc(p.Info.Active.Members, func(id uint32) bool {
 		member := h.GetNode(id)
 		return !member.Info.IsRemoved && HasWholeCopy(h.FindCopy(member, p))
 	}) < QuorumSize

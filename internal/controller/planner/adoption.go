@@ -6,6 +6,12 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
+// adoptionKey identifies a partition of one placement. While the map is empty, reports can show several placements.
+type adoptionKey struct {
+	partition routing.Partition
+	placement uint64
+}
+
 // ProposeAdoptions proposes the activations and splits that report shows and the map lacks.
 func (b *Proposer) ProposeAdoptions(report *wire.Report) {
 	for _, copyReport := range report.Copies {
@@ -23,10 +29,11 @@ func (b *Proposer) proposeAdoption(id routing.Partition, active *wire.EpochInfo,
 		return
 	}
 	b.hasSeenLostActivation = true
-	if b.ClusterVersion < ids.ClusterVersion4 || b.proposedAdoptions[id] >= active.Number {
+	key := adoptionKey{id, active.Placement}
+	if b.ClusterVersion < ids.ClusterVersion4 || b.proposedAdoptions[key] >= active.Number {
 		return
 	}
-	b.proposedAdoptions[id] = active.Number
+	b.proposedAdoptions[key] = active.Number
 	command := b.GetCommand()
 	command.Adoptions = append(command.Adoptions, &wire.Adoption{Partition: uint64(id), Active: active, ResetEpoch: resetEpoch})
 	b.logger.Warn("adopting an epoch that the map lacks", "partition", id, "epoch", active.Number)

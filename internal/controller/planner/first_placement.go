@@ -10,8 +10,8 @@ import (
 
 // placeFirstTime proposes the first epoch of every root partition, in one command, once enough nodes have registered.
 func (r *balancer) placeFirstTime() {
-	if r.Identity.IsRecovered() || r.Partitions.Len() > 0 || r.isPlacementProposed || r.CountMissingNodes() > 0 ||
-		!r.areNodesEmpty() {
+	if r.Identity.IsRecovered() || r.AwaitsBootstrap || r.Partitions.Len() > 0 || r.isPlacementProposed ||
+		r.CountMissingNodes() > 0 || !r.areNodesEmpty() {
 		return
 	}
 	r.isPlacementProposed = true

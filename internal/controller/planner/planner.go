@@ -10,7 +10,6 @@ import (
 	"github.com/epochkv/epochkv/internal/controller/health"
 	"github.com/epochkv/epochkv/internal/controller/policy"
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/routing"
 )
 
 // Planner decides the leader's next command from the replicated state and the health view. It changes neither, and sends nothing.
@@ -35,7 +34,7 @@ func New(view *health.View, clock state.Clock, policy *policy.Policy, logger *sl
 	l := &Planner{
 		planning: shared, Models: &ModelBuilder{planning: shared}, Queue: &ReconcileQueue{planning: shared},
 		Proposer: &Proposer{
-			planning: shared, proposedAdoptions: map[routing.Partition]uint64{}, revisionSkip: revisionSkip{random: random},
+			planning: shared, proposedAdoptions: map[adoptionKey]uint64{}, revisionSkip: revisionSkip{random: random},
 		},
 	}
 	l.Successors = &SuccessorSelector{planning: shared, models: l.Models}

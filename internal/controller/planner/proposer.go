@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -18,7 +17,7 @@ type Proposer struct {
 	Command           *wire.Command
 	IsVersionProposed bool
 	// proposedAdoptions holds the highest epoch whose adoption this leader has proposed.
-	proposedAdoptions map[routing.Partition]uint64
+	proposedAdoptions map[adoptionKey]uint64
 	// hasSeenLostActivation is set once a report has shown that the map lacks one.
 	hasSeenLostActivation bool
 	revisionSkip

@@ -55,7 +55,7 @@ func (r *reconciler) reconcileActive(p *state.Partition) {
 		r.balancer.schedulePlanning(r.clock.Now())
 	}
 	r.observeHashComparisons(p)
-	if r.recordMismatches(p) || r.reconcileOwner(p, report) {
+	if r.recordMismatches(p) || r.reconcileOwner(p, report) || r.endDoubt(p, report) {
 		return
 	}
 	if report.GetCommitVersion() > p.KnownVersion+knownVersionStep {
@@ -78,7 +78,7 @@ func (r *reconciler) reconcileActive(p *state.Partition) {
 func (r *reconciler) reconcileTarget(p *state.Partition) {
 	target := p.Info.Target
 	report := r.health.FindOwnerReport(p, target)
-	if report.GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_PREPARED {
+	if report.GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_PREPARED && target.Doubt == r.Doubt {
 		r.proposer.ProposeChange(p, &wire.PartitionChange{ActivatedEpoch: target.Number})
 		return
 	}
@@ -120,6 +120,8 @@ func (r *reconciler) findTargetFault(p *state.Partition, report *wire.CopyReport
 	switch {
 	case !r.IsOwnerRegistered(target):
 		return describeDeparture(owner)
+	case target.Doubt != r.Doubt:
+		return "the controller may have lost changes"
 	case report.GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_STALLED:
 		return fmt.Sprintf("%s could not fetch the log", owner.Info.Name)
 	case r.health.IsCutFromAll(owner, target.Members):

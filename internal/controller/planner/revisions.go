@@ -50,7 +50,12 @@ func (b *Proposer) OnRepublished() { b.isRepublishProposed = false }
 func (b *Proposer) setRevisionFloor(command *wire.Command) {
 	issuedRevision := max(b.Revision, b.proposedFloor)
 	if ids.ClusterVersion(command.FormatVersion) >= ids.ClusterVersion4 && (b.proposedFloor == 0 || b.observedRevision > issuedRevision) {
-		b.proposedFloor = max(issuedRevision, b.observedRevision) + 1 + b.random.Uint64N(maxRevisionSkip)
+		b.proposedFloor = DrawRevisionFloor(b.random, max(issuedRevision, b.observedRevision))
 		command.RevisionFloor = b.proposedFloor
 	}
+}
+
+// DrawRevisionFloor returns the end of a random skip from revision.
+func DrawRevisionFloor(random *rand.Rand, revision uint64) uint64 {
+	return revision + 1 + random.Uint64N(maxRevisionSkip)
 }

@@ -36,13 +36,14 @@ func (s *SuccessorSelector) ChooseRecoveryEpoch(p *state.Partition, failed *stat
 }
 
 // chooseRecoveryMembers returns the active members. It replaces only those without which no epoch can be activated:
-// all but one of the lost ones or, before the first activation, every silent one.
+// all but one of the lost ones or, before the first activation, every lost one and, outside a doubt, every silent one.
 func (s *SuccessorSelector) chooseRecoveryMembers(p *state.Partition) []uint32 {
 	members := slices.Clone(p.GetServingEpoch().Members)
-	isGone, toleratedCount := s.IsRemoved, 1
+	isGone, toleratedCount := s.IsRemoved, state.CountIf(p.Info.Active != nil)
 	// Only a member can show that the controller has lost the first activation.
-	if p.Info.Active == nil && slices.ContainsFunc(members, func(id uint32) bool { return s.health.HasRecentReport(s.GetNode(id)) }) {
-		isGone, toleratedCount = func(id uint32) bool { return s.health.IsSilent(s.GetNode(id)) }, 0
+	if p.Info.Active == nil && !s.IsInDoubt(p) &&
+		slices.ContainsFunc(members, func(id uint32) bool { return s.health.HasRecentReport(s.GetNode(id)) }) {
+		isGone = func(id uint32) bool { return s.health.IsSilent(s.GetNode(id)) }
 	}
 	for state.CountFunc(members, isGone) > toleratedCount {
 		index := slices.IndexFunc(members, isGone)
@@ -124,7 +125,7 @@ func (s *SuccessorSelector) canActivate(p *state.Partition, owner *state.Node, d
 
 // canSeal predicts from the reports whether the replies that owner can get complete the seal of the active epoch.
 func (s *SuccessorSelector) canSeal(p *state.Partition, owner *state.Node, acceptsLoss bool) bool {
-	active := p.Info.Active
+	active, hasShortcuts := p.Info.Active, !s.IsInDoubt(p)
 	replyCount, copyCount, remainingCopyCount, currentCount, lostCount, hasEveryCommit := 0, 0, 0, 0, 0, false
 	for _, id := range active.Members {
 		member := s.GetNode(id)
@@ -133,8 +134,9 @@ func (s *SuccessorSelector) canSeal(p *state.Partition, owner *state.Node, accep
 		if reply == nil {
 			continue
 		}
-		isInEveryQuorum := replication.IsInEveryQuorum(p.Info.Exclusion, ids.Node(id))
-		hasEveryCommit = hasEveryCommit || id == active.Owner && s.IsOwnerRegistered(active) || isInEveryQuorum && reply.IsCurrent
+		isInEveryQuorum := hasShortcuts && replication.IsInEveryQuorum(p.Info.Exclusion, ids.Node(id))
+		isServingOwner := hasShortcuts && id == active.Owner && s.IsOwnerRegistered(active)
+		hasEveryCommit = hasEveryCommit || isServingOwner || isInEveryQuorum && reply.IsCurrent
 		replyCount++
 		copyCount += state.CountIf(health.HasWholeCopy(reply))
 		remainingCopyCount += state.CountIf(health.HasWholeCopy(reply) && isInEveryQuorum)
@@ -165,7 +167,8 @@ func (s *SuccessorSelector) canSealPendingMoves(p *state.Partition, owner *state
 
 // mayReply reports whether member is expected to receive and answer the seal of owner.
 func (s *SuccessorSelector) mayReply(p *state.Partition, owner, member *state.Node) bool {
-	return s.health.CanAcknowledge(owner, member) && (!s.health.IsSilent(member) || !s.areAttemptsExhausted(p))
+	return s.health.CanAcknowledge(owner, member) && (!s.health.IsSilent(member) || !s.areAttemptsExhausted(p)) &&
+		(!s.IsInDoubt(p) || s.health.GetReport(member).GetDoubt() == s.Doubt)
 }
 
 // predictSealReply returns the state that member would report to owner's seal, or nil if it is not expected to reply.

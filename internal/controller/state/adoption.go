@@ -21,6 +21,10 @@ func (s *State) NeedsAdoption(id routing.Partition, active *wire.EpochInfo) bool
 
 // applyAdoption applies adoption to partition id, or to its descendants.
 func (s *State) applyAdoption(id routing.Partition, adoption *wire.Adoption) {
+	if s.IsForeignPlacement(adoption.Active.Placement) {
+		return
+	}
+	s.Placement = adoption.Active.Placement
 	if s.Partitions.IsSplit(id) {
 		for _, child := range id.Children() {
 			s.applyAdoption(child, adoption)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -33,7 +34,7 @@ func (s *State) canApply(p *Partition, change *wire.PartitionChange) bool {
 		return change.Begin.Number > p.GetLatestEpoch().GetNumber() &&
 			(!change.Begin.IsSplit || s.Layout.Depth(p.GetID()) < routing.MaxDepth)
 	case change.ActivatedEpoch != 0:
-		return change.ActivatedEpoch == target.GetNumber() && s.IsOwnerRegistered(target)
+		return change.ActivatedEpoch == target.GetNumber() && s.IsOwnerRegistered(target) && target.Doubt == s.Doubt
 	case change.IsComplete, change.Exclusion != nil, change.EndsExclusion:
 		return target == nil
 	default:
@@ -67,6 +68,7 @@ func (s *State) Apply(index uint64, command []byte) error {
 	if decoded.RevisionFloor != 0 {
 		s.HistoryDigest = xxh3.HashSeed(command, s.HistoryDigest)
 	}
+	s.applyDoubt(decoded)
 	for _, record := range decoded.NodeAdoptions {
 		s.adoptNode(record)
 		s.adoptDepartures(record)
@@ -105,8 +107,11 @@ func (s *State) applyPartitionChange(change *wire.PartitionChange) {
 	id := routing.Partition(change.Partition)
 	p, exists := s.Partitions.Get(id)
 	if !exists {
-		if change.Revision != 0 || s.Partitions.IsSplit(id) {
+		if change.Revision != 0 || s.Partitions.IsSplit(id) || s.AwaitsBootstrap {
 			return
+		}
+		if s.Partitions.Len() == 0 && s.ClusterVersion >= ids.ClusterVersion5 {
+			s.Placement = s.Revision
 		}
 		p = s.addPartition(&wire.PartitionRecord{Info: &wire.PartitionInfo{Partition: change.Partition}})
 	}
@@ -171,6 +176,7 @@ func (s *State) applyBegin(p *Partition, change *wire.PartitionChange) {
 	if target.AcceptsLoss {
 		p.Info.ResetEpoch, target.KnownVersion = target.Number, p.KnownVersion
 	}
+	target.Doubt, target.Placement = s.Doubt, s.Placement
 	p.Info.Target, p.Reason = target, change.Reason
 	s.addTargetMembers(p)
 	p.EpochChangedAt = s.clock.Now()

@@ -92,7 +92,8 @@ func (s *State) adoptNode(record *wire.NodeRecord) {
 }
 
 // HasUnconfirmedLoss reports whether two members of epoch, which can be nil, are removed, and one of those removals was
-// adopted. They can then have left in later epochs, of which the third member knows nothing. So it must not seal alone.
+// adopted or epoch precedes the doubt. They can then have left in later epochs, of which the third member knows nothing.
+// So it must not seal alone.
 func (s *State) HasUnconfirmedLoss(epoch *wire.EpochInfo) bool {
 	removedCount, hasAdoptedRemoval := 0, false
 	for _, id := range epoch.GetMembers() {
@@ -100,7 +101,7 @@ func (s *State) HasUnconfirmedLoss(epoch *wire.EpochInfo) bool {
 			removedCount, hasAdoptedRemoval = removedCount+1, hasAdoptedRemoval || n.Info.IsRemovalAdopted
 		}
 	}
-	return removedCount > 1 && hasAdoptedRemoval
+	return removedCount > 1 && (hasAdoptedRemoval || epoch.Doubt != s.Doubt)
 }
 
 // adoptDrain continues or ends a drain as in stored, which can be nil, if that is the later change.

@@ -13,6 +13,7 @@ import (
 func (s *State) MarshalSnapshot() []byte {
 	snapshot := &wire.ControlSnapshot{
 		FormatVersion: uint32(s.ClusterVersion), Restore: s.Restore, RevisionOffset: s.RevisionOffset, HistoryDigest: s.HistoryDigest,
+		Doubt: s.Doubt, AwaitsBootstrap: s.AwaitsBootstrap,
 	}
 	for _, n := range s.Nodes {
 		snapshot.Nodes = append(snapshot.Nodes, n.NodeRecord)
@@ -34,7 +35,7 @@ func (s *State) RestoreSnapshot(index uint64, data []byte) error {
 	}
 	s.reset(ids.ClusterVersion(snapshot.FormatVersion))
 	s.Revision, s.RevisionOffset = index+snapshot.RevisionOffset, snapshot.RevisionOffset
-	s.HistoryDigest = snapshot.HistoryDigest
+	s.HistoryDigest, s.Doubt, s.AwaitsBootstrap, s.Placement = snapshot.HistoryDigest, snapshot.Doubt, snapshot.AwaitsBootstrap, 0
 	s.Restore, s.RestoreAppliedAt = snapshot.Restore, s.clock.Now()
 	for _, record := range snapshot.Nodes {
 		n := s.addNode(record)
@@ -46,6 +47,7 @@ func (s *State) RestoreSnapshot(index uint64, data []byte) error {
 	}
 	for _, record := range snapshot.Partitions {
 		p := s.addPartition(record)
+		s.Placement = p.GetLatestEpoch().GetPlacement()
 		s.setIndexed(p, true)
 		s.Changes = append(s.Changes, Change{revision: p.Info.Revision, Partition: p})
 	}

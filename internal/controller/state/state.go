@@ -31,6 +31,11 @@ type State struct {
 	Revision, RevisionOffset uint64
 	// HistoryDigest is as in wire.ControlSnapshot.
 	HistoryDigest uint64
+	// Doubt and AwaitsBootstrap are as in wire.ControlSnapshot.
+	Doubt           uint64
+	AwaitsBootstrap bool
+	// Placement is that of every epoch in the map.
+	Placement uint64
 	// ClusterVersion is also the format version of commands and snapshots.
 	ClusterVersion ids.ClusterVersion
 	// Restore is nil unless the cluster was bootstrapped to await one. RestoreAppliedAt is on this member's clock.

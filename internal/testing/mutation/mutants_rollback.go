@@ -21,7 +21,7 @@ func listRollbackMutants() []mutant {
 		newScriptedMutant("rollback-reuses-an-epoch-number",
 			insertAfter("replication", "&& !IsSameEpoch(other, epoch)", " && false")).withoutSimulator(),
 		newMutant("rollback-trusts-adopted-removals",
-			insertAfter("controller/state", "return removedCount > 1 && hasAdoptedRemoval", " && false"),
+			insertAfter("controller/state", "return removedCount > 1 && (hasAdoptedRemoval || epoch.Doubt != s.Doubt)", " && false"),
 		).withScenario("removed-replicas"),
 		newMutant("rollback-skips-removed-pending-members",
 			insertAfter("replication", "tally.isAwaitingReply || lacksWitness", " && false")).withScenario("removed-pending-members"),

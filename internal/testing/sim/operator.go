@@ -112,11 +112,21 @@ func (o *operator) changeGroup(target *machine, request *wire.GroupRequest, next
 	o.repeatUntil(target, &wire.AdminRequest{Group: request}, func(reply *wire.AdminReply) bool { return reply.Group.IsComplete }, next)
 }
 
-func (o *operator) bootstrap() {
+func (o *operator) newBootstrapRequest() *wire.GroupRequest {
 	c := &o.simulation.config
-	o.changeGroup(nil, &wire.GroupRequest{
+	return &wire.GroupRequest{
 		Operation: wire.GroupOperation_GROUP_OPERATION_BOOTSTRAP, RootCount: uint32(c.partitionCount), InitialNodeCount: uint32(c.nodeCount),
-	}, func() {})
+	}
+}
+
+func (o *operator) bootstrap() { o.changeGroup(nil, o.newBootstrapRequest(), func() {}) }
+
+// confirmNewCluster repeats the bootstrap while the partitions have never been placed, as status advises after a doubt.
+func (o *operator) confirmNewCluster() {
+	isPlaced := func(*wire.AdminReply) bool { return o.simulation.observer.partitions.Len() > 0 }
+	if !isPlaced(nil) {
+		o.repeatUntil(nil, &wire.AdminRequest{Group: o.newBootstrapRequest()}, isPlaced, func() {})
+	}
 }
 
 // drainNode drains m for duration.

@@ -22,6 +22,7 @@ func ListScenarios() []Scenario {
 		Scenario{"random-datagrams", runRandom}.WithDatagrams(),
 		{"random-replica-reads", runRandomReplicaReads},
 		{"random-rollbacks", runRandomRollbacks},
+		{"random-rollbacks-with-disk-loss", runRandomRollbacksWithDiskLoss},
 		{"former-members-after-rollback", runFormerMembersAfterRollback},
 		{"removed-replicas", runRemovedReplicas},
 		{"removed-pending-members", runRemovedPendingMembers},

@@ -37,6 +37,18 @@ func (s *simulation) emptyControllers(members []*machine) {
 	s.recoverController()
 }
 
+// loseDisk restarts m with its backup, or with an empty disk. It accompanies a rollback, which keeps the controller from
+// restoring the node's promises.
+func (s *simulation) loseDisk(m *machine, restoresBackup bool) {
+	downtime := s.drawDuration(time.Millisecond, 200*time.Millisecond)
+	if restoresBackup {
+		m.restoreBackup(downtime)
+	} else {
+		m.replaceDisk(vfs.NewMemory(s.random), downtime)
+	}
+	clear(s.observer.getPeerRecord(m).promises)
+}
+
 // recoverController repeats the call until it completes, or the group turns out to have a leader.
 func (s *simulation) recoverController() {
 	request := &wire.AdminRequest{Group: &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_RECOVER}}
@@ -61,7 +73,12 @@ func (s *simulation) endRollbacks() {
 
 // runRandomRollbacks rolls back a majority of the controller, or all of it, amid changes and transient faults. Some
 // nodes miss the lost changes. They then return, while the controller does not reach many of the others.
-func runRandomRollbacks(s *simulation) {
+func runRandomRollbacks(s *simulation) { s.runRollbackRounds(false) }
+
+// runRandomRollbacksWithDiskLoss also gives one node an old or empty disk. No controller member keeps its marker.
+func runRandomRollbacksWithDiskLoss(s *simulation) { s.runRollbackRounds(true) }
+
+func (s *simulation) runRollbackRounds(losesDisk bool) {
 	s.config = s.drawSwarmConfig()
 	s.config.controllerCount, s.config.nodeCount = pick(s.random, 1, 3, 3, 3, 5), s.drawInt(3, 7)
 	s.config.policy.RepairDelay = pick(s.random, 100*time.Millisecond, 300*time.Millisecond, 2*time.Second)
@@ -77,13 +94,24 @@ func runRandomRollbacks(s *simulation) {
 			s.schedule(s.drawDelay(s.config.latency), s.backUpControllers)
 		}
 	}
+	var loss *diskLoss
+	if losesDisk {
+		loss, s.toleratesLostIncarnations = &diskLoss{}, true
+		for _, m := range s.nodes {
+			m.takeBackup()
+		}
+	}
 	for range s.drawInt(1, 3) {
-		i.runRollbackRound()
+		i.runRollbackRound(loss)
 	}
 	s.endRollbacks()
 }
 
-func (i *injector) runRollbackRound() {
+// diskLoss is the state of the one loss of a node's disk in a run.
+type diskLoss struct{ hasOccurred bool }
+
+// runRollbackRound loses no node's disk if loss is nil.
+func (i *injector) runRollbackRound(loss *diskLoss) {
 	nodes, controllers := listMembers(i.nodes), listMembers(i.controllers)
 	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 	i.random.Shuffle(len(controllers), func(a, b int) { controllers[a], controllers[b] = controllers[b], controllers[a] })
@@ -100,6 +128,14 @@ func (i *injector) runRollbackRound() {
 	i.injectFaultsFor(duration)
 
 	visibleCount := pick(i.random, outdatedCount, i.drawInt(outdatedCount, len(nodes)))
+	if loss != nil && !loss.hasOccurred && i.drawBool(0.8) {
+		// The first node that has seen the changes forgets them, and meets those that have missed them.
+		loss.hasOccurred, visibleCount = true, max(visibleCount, outdatedCount+1)
+		i.loseDisk(nodes[outdatedCount], i.drawBool(0.5))
+		for _, m := range nodes[:outdatedCount] {
+			i.reconnect(m, i.machines)
+		}
+	}
 	duration = pick(i.random, time.Second, 4*time.Second, 8*time.Second)
 	hidden := getEndpoints(nodes[visibleCount:])
 	i.cutLinks(hidden, getEndpoints(controllers), duration)
@@ -112,7 +148,7 @@ func (i *injector) runRollbackRound() {
 	if majority := controllers[:i.drawInt(len(controllers)/2+1, len(controllers))]; i.drawBool(0.3) {
 		i.emptyControllers(majority)
 	} else {
-		i.rollBackControllers(majority, i.drawBool(0.5))
+		i.rollBackControllers(majority, loss == nil && i.drawBool(0.5))
 	}
 	i.injectFaultsFor(duration)
 	if i.drawBool(0.5) {

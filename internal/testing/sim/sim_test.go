@@ -63,6 +63,8 @@ func getShortSeedCount(scenario Scenario) uint64 {
 		return 250
 	case "overload", "random-replica-reads", "random-datagrams", "random-rollbacks":
 		return 50
+	case "random-rollbacks-with-disk-loss":
+		return 25
 	case "rack-loss", "slow-node-starved", "slow-nodes-all", "read-flood", "packet-flood", "cpu-starvation", "renewal-overload":
 		return 1
 	default:

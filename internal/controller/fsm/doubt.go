@@ -1,0 +1,59 @@
+package fsm
+
+import (
+	"fmt"
+
+	"github.com/epochkv/epochkv/internal/controller/planner"
+	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// GetDoubt returns the doubt in the applied state.
+func (m *Machine) GetDoubt() uint64 { return m.Doubt }
+
+// EncodeDoubt returns the first command of a leader that may lack committed ones. It needs cluster version 5.
+func (m *Machine) EncodeDoubt() []byte {
+	return state.Encode(&wire.Command{
+		FormatVersion: uint32(m.ClusterVersion), RevisionFloor: planner.DrawRevisionFloor(m.random, m.Revision), RaisesDoubt: true,
+	})
+}
+
+// PermitPlacement executes a bootstrap on the leader. It returns false until the first placement needs no further one.
+func (m *Machine) PermitPlacement() bool {
+	if !m.needsBootstrap() {
+		return true
+	}
+	m.leader.planner.Proposer.GetCommand().PermitsPlacement = true
+	return false
+}
+
+func (c *core) needsBootstrap() bool {
+	return c.AwaitsBootstrap && c.Partitions.Len() == 0 && !c.Identity.IsRecovered()
+}
+
+// describeBootstrapCommand returns the command that has created the cluster.
+func (c *core) describeBootstrapCommand() string {
+	command := fmt.Sprintf("epochkv bootstrap --partitions %d --nodes %d", c.Identity.RootCount, c.Identity.InitialNodeCount)
+	if c.Identity.AwaitsRestore {
+		command += " --await-restore"
+	}
+	return command
+}
+
+// admitPlacement returns false, and notes that for status, if the copies in report descend from another placement than the map.
+func (l *leader) admitPlacement(n *state.Node, report *wire.Report) bool {
+	isForeign := report.Placement != nil && l.IsForeignPlacement(*report.Placement)
+	*l.status.hasForeignPlacement.Get(n) = isForeign
+	return !isForeign
+}
+
+func (s *statusReporter) addForeignPlacements(list *problemList) {
+	for _, n := range s.Nodes {
+		if *s.hasForeignPlacement.Get(n) && !n.Info.IsRemoved {
+			list.add(nil, "foreign_placement",
+				fmt.Sprintf("node %s keeps data from another placement of the partitions, and takes no part in this one", n.Info.Name),
+				"to continue with that data, stop the nodes of this placement, empty the controller's data directories, and run "+
+					"`epochkv controller recover`; to discard it, empty the node's data directory")
+		}
+	}
+}
