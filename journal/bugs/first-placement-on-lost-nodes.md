@@ -1,22 +1,21 @@
-# A partition that is first placed on lost nodes never serves
+# A partition that was first placed on lost nodes never served
 
 ## Found by
 
-An independent test of the core, by a model.
+An independent test, by a model, on real processes.
 
 ## Symptom
 
-No command repairs it.
-Trigger: Three nodes of a new cluster register, and stop for good before the first placement.
+Three nodes registered and stopped for good before the first placement. After they were declared lost, the partitions on them did not serve, and no command repaired them.
 
 ## Cause
 
-Without a recent report of a member, `chooseRecoveryMembers` keeps a lost one, and `canActivate` rejects that epoch. `accept-loss` rejects a partition that has never served.
+Without a report from a member, the next epoch kept one lost member, as it does for an active partition. But a first epoch needs all three.
 
 ## Fix
 
-**Open.** Proposed: Replace every removed member before the first activation.
+Before the first activation, every member that is declared lost is replaced.
 
 ## Test
 
-`TestPartitionThatIsFirstPlacedOnLostNodesServes` is an expected failure.
+`TestPartitionThatIsFirstPlacedOnLostNodesServes`.

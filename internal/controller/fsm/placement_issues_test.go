@@ -91,7 +91,6 @@ func TestSurvivorsShareThePartitionsIfAZoneFailsDuringAProbation(t *testing.T) {
 }
 
 func TestPartitionThatIsFirstPlacedOnLostNodesServes(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newUnstartedCluster(t, clusterShape{nodeCount: 4, rackCount: 4, partitionCount: 8})
 	lost, last := c.nodes[:3], c.nodes[3]
 	last.isPaused = true
@@ -111,11 +110,8 @@ func TestPartitionThatIsFirstPlacedOnLostNodesServes(t *testing.T) {
 	listStopped := func() []*state.Partition {
 		return slices.DeleteFunc(slices.Clone(c.leader.Partitions.List()), c.isServed)
 	}
-	for _, p := range listStopped() {
-		c.call(c.newAcceptLoss(p))
-	}
-	if c.run(time.Minute); len(listStopped()) > 0 {
-		issue.Errorf("%d of 8 partitions do not serve beside three working nodes, expected none", len(listStopped()))
+	if len(listStopped()) > 0 {
+		t.Errorf("%d of 8 partitions do not serve beside three working nodes, expected none", len(listStopped()))
 	}
 }
 
