@@ -5,6 +5,7 @@
 package sessions
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,7 @@ type Cluster interface {
 }
 
 // RevokeAll revokes every session, and then starts the lease delay of each loss that was accepted before the call.
-// It returns the number of revoked sessions, also with an error.
+// It returns the number of revoked sessions, also with an error. That matches ErrUnknown if any write may have applied.
 func RevokeAll(cluster Cluster) (count int, err error) {
 	r := &revocation{cluster: cluster, versions: map[routing.Partition]uint64{}}
 	for _, visit := range []fanout.Visitor{r.readVersion, r.revokeSessions, r.startLeaseDelay} {
@@ -32,12 +33,13 @@ func RevokeAll(cluster Cluster) (count int, err error) {
 			break
 		}
 	}
-	return int(r.count.Load()), err
+	return int(r.count.Load()), r.writes.ClassifyError(err)
 }
 
 type revocation struct {
 	cluster Cluster
 	count   atomic.Int64
+	writes  fanout.WriteTracker
 	// versions holds the version of each partition before the first session was listed. mutex guards its writes.
 	versions map[routing.Partition]uint64
 	mutex    sync.Mutex
@@ -66,12 +68,15 @@ func (r *revocation) revokeSessions(send fanout.Sender) (err error) {
 		if err != nil {
 			return err
 		}
-		for _, err := range r.cluster.RevokeLeases(page.Records) {
-			if err == nil {
+		for _, leaseErr := range r.cluster.RevokeLeases(page.Records) {
+			if r.writes.RecordResult(leaseErr); leaseErr == nil {
 				r.count.Add(1)
-			} else if !errors.Is(err, clientcore.ErrLeaseLost) && !errors.Is(err, clientcore.ErrNotFound) {
-				return err
+			} else if !errors.Is(leaseErr, clientcore.ErrLeaseLost) && !errors.Is(leaseErr, clientcore.ErrNotFound) {
+				err = cmp.Or(err, leaseErr)
 			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -87,5 +92,6 @@ func (r *revocation) startLeaseDelay(send fanout.Sender) error {
 		request.AfterVersion = max(request.AfterVersion, r.versions[partition])
 	}
 	_, err = send(request)
+	r.writes.RecordResult(err)
 	return err
 }

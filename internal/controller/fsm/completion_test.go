@@ -111,6 +111,22 @@ func TestRemovalOfADrainedNodeLeavesThreeWorkingNodes(t *testing.T) {
 	c.mustCall(newRemoval(drained, false, false))
 }
 
+func TestRemovalCountsNoIsolatedOrStalledNodeAsWorking(t *testing.T) {
+	for _, isStalled := range []bool{false, true} {
+		c := newSinglePartitionCluster(t, 4)
+		p, owner, failed, other := c.getMembers()
+		drained := c.findNonMember(p)
+		c.mustCall(newDrain(drained, true))
+		if failed.isStalled = isStalled; !isStalled {
+			for _, peer := range []*modelNode{owner, other, drained} {
+				c.cut(failed, peer)
+			}
+		}
+		c.run(5 * time.Second)
+		c.expectRejection(newRemoval(drained, false, false), "2 nodes would be up")
+	}
+}
+
 func TestNodesThatFailedLongAgoDelayNoRepair(t *testing.T) {
 	c := newSinglePartitionCluster(t, 7)
 	for range 4 {

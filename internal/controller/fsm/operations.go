@@ -178,7 +178,8 @@ func (a *adminHandler) checkDispensable(n *state.Node) error {
 // checkWorkingNodes returns nil if enough other nodes work, or if n is of no use anyway: it is silent, and holds no copy.
 func (a *adminHandler) checkWorkingNodes(n *state.Node) error {
 	count := state.CountFunc(a.Nodes, func(other *state.Node) bool {
-		return other != n && !other.IsDraining && !a.planner.GetPlanning(other).IsProposed && a.health.HasRecentReport(other)
+		return other != n && !other.IsDraining && !a.planner.GetPlanning(other).IsProposed &&
+			a.health.DescribeFault(other) == "" && a.health.DescribeNodeState(other) == "up"
 	})
 	switch {
 	case count >= placement.CopyCount || len(n.Partitions) == 0 && a.health.IsSilent(n):
