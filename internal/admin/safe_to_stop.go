@@ -91,6 +91,8 @@ type stopCheck struct {
 	revision  uint64
 	// mapProblem is set if the map may lack a move, so that any node can be an owner that no failover replaces.
 	mapProblem *wire.Problem
+	// stoppingAddresses holds the addresses of the named processes.
+	stoppingAddresses []string
 	// unconfirmedName is a process that the last pass has counted on evidence from before startedAt, or empty.
 	// unconfirmedCondition is what it has yet to show.
 	unconfirmedName, unconfirmedCondition string
@@ -117,16 +119,19 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 		return ErrNoLeader
 	}
 	var stoppingControllers, stoppingNodes []string
+	s.stoppingAddresses = nil
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(s.names))) {
-		isController := slices.ContainsFunc(group.Members, func(m *wire.GroupMemberStatus) bool { return m.Name == name })
-		if !isController && nodes[name] == nil {
+		memberIndex := slices.IndexFunc(group.Members, func(m *wire.GroupMemberStatus) bool { return m.Name == name })
+		if memberIndex < 0 && nodes[name] == nil {
 			return fmt.Errorf("%w: %q", ErrUnknownMember, name)
 		}
-		if isController {
+		if memberIndex >= 0 {
 			stoppingControllers = append(stoppingControllers, name)
+			s.stoppingAddresses = append(s.stoppingAddresses, group.Members[memberIndex].Address)
 		}
 		if nodes[name] != nil {
 			stoppingNodes = append(stoppingNodes, name)
+			s.stoppingAddresses = append(s.stoppingAddresses, nodes[name].Address)
 		}
 	}
 	if s.mapProblem != nil && len(stoppingNodes) > 0 {
@@ -136,7 +141,7 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 		s.confirmMap(stoppingNodes, replies[0].Nodes, replies[1].Partitions, requestedAt.Sub(s.startedAt))
 	}
 	for _, partition := range replies[1].Partitions {
-		reason := s.findUnsafeReason(partition, nodes, requestedAt.Sub(s.startedAt))
+		reason := s.findUnsafeReason(partition, s.selectMembers(partition), nodes, requestedAt.Sub(s.startedAt))
 		if reason == "" && len(stoppingNodes) > 1 {
 			reason = findMembershipChange(partition, nodes)
 		}
@@ -204,12 +209,30 @@ func findMembershipChange(partition *wire.PartitionStatus, nodes map[string]*wir
 	return ""
 }
 
-// findUnsafeReason says why partition needs one of the named nodes, or returns "".
+// selectMembers returns the members of partition. If a named node is only about to become one, it returns those after
+// that change, which can complete before the node stops.
+func (s *stopCheck) selectMembers(partition *wire.PartitionStatus) []*wire.MemberStatus {
+	isStopping := func(member *wire.MemberStatus) bool { return slices.Contains(s.names, member.Name) }
+	var nextMembers []*wire.MemberStatus
+	for _, name := range partition.NextMembers {
+		member := &wire.MemberStatus{Name: name}
+		if index := slices.IndexFunc(partition.Members, func(m *wire.MemberStatus) bool { return m.Name == name }); index >= 0 {
+			member = partition.Members[index]
+		}
+		nextMembers = append(nextMembers, member)
+	}
+	if !slices.ContainsFunc(partition.Members, isStopping) && slices.ContainsFunc(nextMembers, isStopping) {
+		return nextMembers
+	}
+	return partition.Members
+}
+
+// findUnsafeReason says why partition, with members, needs one of the named processes, or returns "".
 func (s *stopCheck) findUnsafeReason(
-	partition *wire.PartitionStatus, nodes map[string]*wire.NodeStatus, maxReportAge time.Duration,
+	partition *wire.PartitionStatus, members []*wire.MemberStatus, nodes map[string]*wire.NodeStatus, maxReportAge time.Duration,
 ) string {
 	var stopping, remaining []string
-	for _, member := range partition.Members {
+	for _, member := range members {
 		if slices.Contains(s.names, member.Name) {
 			stopping = append(stopping, member.Name)
 		} else {
@@ -223,8 +246,12 @@ func (s *stopCheck) findUnsafeReason(
 		return "has copies on " + strings.Join(stopping, " and ")
 	case !partition.IsServing:
 		return "is not serving"
+	case !slices.ContainsFunc(remaining, func(name string) bool { return !s.isRelayStopping(nodes[name]) }):
+		// A failover needs one of them to reach the controller. The other can report through that one.
+		return fmt.Sprintf("has its other copies on %s, which reach the controller's leader only through a process that would stop",
+			strings.Join(remaining, " and "))
 	}
-	for _, member := range partition.Members {
+	for _, member := range members {
 		node, isStopping := nodes[member.Name], member.Name == stopping[0]
 		switch {
 		case isStopping && member.Name != partition.Owner: // Only the owner's report tells who is in sync.
@@ -241,6 +268,10 @@ func (s *stopCheck) findUnsafeReason(
 		}
 	}
 	return ""
+}
+
+func (s *stopCheck) isRelayStopping(node *wire.NodeStatus) bool {
+	return node.GetRelayAddress() != "" && slices.Contains(s.stoppingAddresses, node.RelayAddress)
 }
 
 // checkGroup asks each remaining voter itself, because the leader notices a failure only after an election timeout.

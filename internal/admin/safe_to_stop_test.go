@@ -17,7 +17,7 @@ func newHealthyReply() *wire.AdminReply {
 		Group:      &wire.GroupReply{IsComplete: true, Status: &wire.GroupStatus{Name: "c1", Leader: "c1"}},
 	}
 	for _, name := range []string{"n1", "n2", "n3", "n4"} {
-		reply.Nodes = append(reply.Nodes, &wire.NodeStatus{Name: name, State: "up", ProbedRevision: new(uint64(100))})
+		reply.Nodes = append(reply.Nodes, &wire.NodeStatus{Name: name, Address: name + ":1", State: "up", ProbedRevision: new(uint64(100))})
 		if name != "n4" {
 			reply.Partitions[0].Members = append(reply.Partitions[0].Members, &wire.MemberStatus{Name: name, IsCurrent: true})
 		}
@@ -30,6 +30,20 @@ func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 	cutReplicas := func(reply *wire.AdminReply) { reply.Nodes[2].UnreachablePeers = []string{"n2"} }
 	stallReplica := func(reply *wire.AdminReply) {
 		reply.Nodes[0].ProbedRevision, reply.Nodes[2].ProbedRevision = new(uint64(1)), new(uint64(0))
+	}
+	// The move replaces n3.
+	beginMoveWithout := func(index int) func(*wire.AdminReply) {
+		return func(reply *wire.AdminReply) {
+			reply.Partitions[0].NextMembers, reply.Partitions[0].Members[index].IsCurrent = []string{"n1", "n2", "n4"}, false
+		}
+	}
+	relayThroughOwner := func(reply *wire.AdminReply) {
+		reply.Nodes[1].RelayAddress, reply.Nodes[2].RelayAddress = "n1:1", "n1:1"
+	}
+	relayThroughFollower := func(reply *wire.AdminReply) {
+		for _, node := range reply.Nodes {
+			node.RelayAddress = reply.Group.Status.Members[1].Address
+		}
 	}
 	setProblem := func(code string) func(*wire.AdminReply) {
 		return func(reply *wire.AdminReply) {
@@ -61,6 +75,12 @@ func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 		"owner during a move":      {beginMove, []string{"n1", "n1"}, nil},
 		"owner and learner":        {beginMove, []string{"n1", "n4"}, ErrUnsafeToStop},
 		"before a drain's move":    {func(reply *wire.AdminReply) { reply.Nodes[2].IsDraining = true }, []string{"n1", "n4"}, ErrUnsafeToStop},
+		"learner beside a lag":     {beginMoveWithout(1), []string{"n4"}, ErrUnsafeToStop},
+		"learner of a repair":      {beginMoveWithout(2), []string{"n4"}, nil},
+		"relay of both replicas":   {relayThroughOwner, []string{"n1"}, ErrUnsafeToStop},
+		"relayed replica":          {relayThroughOwner, []string{"n2"}, nil},
+		"owner and relaying voter": {relayThroughFollower, []string{"n1", "c2"}, ErrUnsafeToStop},
+		"owner and another voter":  {relayThroughFollower, []string{"n1", "c3"}, nil},
 		"owner beside a cut":       {cutReplicas, []string{"n1"}, ErrUnsafeToStop},
 		"one end of a cut":         {cutReplicas, []string{"n2"}, nil},
 		"beside a stalled disk":    {stallReplica, []string{"n2"}, ErrUnsafeToStop},
