@@ -114,8 +114,18 @@ func (h *Handle) call(ctx context.Context, request *api.Request, call encodable)
 	return result, nil
 }
 
-// Read runs a linearizable read.
+// Read runs a linearizable read. A limited Handle lets hundreds of light reads run at once, so those accept only a small
+// result, and are repeated with bulkWeight for a larger one.
 func (h *Handle) Read(ctx context.Context, read *wire.NamespaceRead) (*Result, error) {
+	if h.limit != nil && read.Transaction != nil {
+		light := &wire.NamespaceRead{Transaction: read.Transaction, MaxResultBytes: maxLightResultBytes}
+		if getWeight(light, 0) < bulkWeight {
+			result, err := h.call(ctx, &api.Request{Operation: api.Operation_OPERATION_NAMESPACE_READ}, light)
+			if err != nil || !result.IsOmitted {
+				return result, err
+			}
+		}
+	}
 	return h.call(ctx, &api.Request{Operation: api.Operation_OPERATION_NAMESPACE_READ}, read)
 }
 

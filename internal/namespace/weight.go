@@ -15,6 +15,8 @@ const (
 	bulkWeight      = maxWeight / 8
 	// bytesPerWeight counts the size of the request.
 	bytesPerWeight = 4 << 10
+	// maxLightResultBytes bounds the result of a read below bulkWeight.
+	maxLightResultBytes = 64 << 10
 )
 
 // WithLimit returns a Handle whose calls wait, in order, while those in flight could keep the owner busy for long.
@@ -53,7 +55,8 @@ func getWeight(call encodable, callBytes int) int64 {
 	case *wire.NamespaceWrite:
 		weight = max(weight, getTransactionWeight(call.Transaction))
 	case *wire.NamespaceRead:
-		if weight = max(weight, getTransactionWeight(call.Transaction)); call.WithLeaseKeys || call.FirstLease != nil {
+		if weight = max(weight, getTransactionWeight(call.Transaction)); call.WithLeaseKeys || call.FirstLease != nil ||
+			call.Transaction != nil && call.MaxResultBytes == 0 {
 			weight = bulkWeight
 		}
 	case *wire.NamespaceWatch:

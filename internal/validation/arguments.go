@@ -70,7 +70,7 @@ var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_LOCK_REFRESH:  argumentKey | argumentTicket,
 	api.Operation_OPERATION_LOCK_WAIT:     argumentKey | argumentTicket | argumentWait,
 	api.Operation_OPERATION_LOCK_CANCEL:   argumentKey | argumentTicket,
-	api.Operation_OPERATION_TRANSACTION:   argumentTransaction,
+	api.Operation_OPERATION_TRANSACTION:   argumentTransaction | argumentMaxValueBytes,
 	api.Operation_OPERATION_LIST: pageArguments | argumentStartAfter | argumentListKind | argumentHolder |
 		argumentAfterVersion | argumentIdempotencyHash | argumentSession,
 	api.Operation_OPERATION_WATCH:         watchArguments,

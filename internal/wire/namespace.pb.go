@@ -315,9 +315,11 @@ type NamespaceRead struct {
 	Lease         *int64                `protobuf:"varint,2,opt,name=lease,proto3,oneof" json:"lease,omitempty"`
 	WithLeaseKeys bool                  `protobuf:"varint,3,opt,name=with_lease_keys,json=withLeaseKeys,proto3" json:"with_lease_keys,omitempty"`
 	// first_lease lists the leases from this ID on, in unsigned order.
-	FirstLease    *int64 `protobuf:"varint,4,opt,name=first_lease,json=firstLease,proto3,oneof" json:"first_lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstLease *int64 `protobuf:"varint,4,opt,name=first_lease,json=firstLease,proto3,oneof" json:"first_lease,omitempty"`
+	// max_result_bytes, unless it is 0, replaces a larger result by is_omitted. An owner of release 0.4.0 ignores it.
+	MaxResultBytes uint32 `protobuf:"varint,5,opt,name=max_result_bytes,json=maxResultBytes,proto3" json:"max_result_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NamespaceRead) Reset() {
@@ -374,6 +376,13 @@ func (x *NamespaceRead) GetWithLeaseKeys() bool {
 func (x *NamespaceRead) GetFirstLease() int64 {
 	if x != nil && x.FirstLease != nil {
 		return *x.FirstLease
+	}
+	return 0
+}
+
+func (x *NamespaceRead) GetMaxResultBytes() uint32 {
+	if x != nil {
+		return x.MaxResultBytes
 	}
 	return 0
 }
@@ -1407,8 +1416,10 @@ type NamespaceResult struct {
 	HasMoreLeases bool              `protobuf:"varint,7,opt,name=has_more_leases,json=hasMoreLeases,proto3" json:"has_more_leases,omitempty"`
 	Events        []*NamespaceEvent `protobuf:"bytes,8,rep,name=events,proto3" json:"events,omitempty"`
 	// next_revision and next_sequence are the first_revision and first_sequence of the next watch.
-	NextRevision  int64  `protobuf:"varint,9,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
-	NextSequence  uint64 `protobuf:"varint,10,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	NextRevision int64  `protobuf:"varint,9,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
+	NextSequence uint64 `protobuf:"varint,10,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	// is_omitted means that the result of a read exceeds its max_result_bytes.
+	IsOmitted     bool `protobuf:"varint,11,opt,name=is_omitted,json=isOmitted,proto3" json:"is_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1511,6 +1522,13 @@ func (x *NamespaceResult) GetNextSequence() uint64 {
 		return x.NextSequence
 	}
 	return 0
+}
+
+func (x *NamespaceResult) GetIsOmitted() bool {
+	if x != nil {
+		return x.IsOmitted
+	}
+	return false
 }
 
 // OperationResult is that of a NamespaceOperation.
@@ -1679,13 +1697,14 @@ const file_internal_wire_namespace_proto_rawDesc = "" +
 	"\arestore\x18\a \x01(\v2\x1e.epochkv.wire.NamespaceRestoreR\arestore\x127\n" +
 	"\x06update\x18\b \x01(\v2\x1f.epochkv.wire.NamespaceSettingsR\x06updateB\x10\n" +
 	"\x0e_revoked_leaseB\x13\n" +
-	"\x11_compact_revision\"\xd8\x01\n" +
+	"\x11_compact_revision\"\x82\x02\n" +
 	"\rNamespaceRead\x12D\n" +
 	"\vtransaction\x18\x01 \x01(\v2\".epochkv.wire.NamespaceTransactionR\vtransaction\x12\x19\n" +
 	"\x05lease\x18\x02 \x01(\x03H\x00R\x05lease\x88\x01\x01\x12&\n" +
 	"\x0fwith_lease_keys\x18\x03 \x01(\bR\rwithLeaseKeys\x12$\n" +
 	"\vfirst_lease\x18\x04 \x01(\x03H\x01R\n" +
-	"firstLease\x88\x01\x01B\b\n" +
+	"firstLease\x88\x01\x01\x12(\n" +
+	"\x10max_result_bytes\x18\x05 \x01(\rR\x0emaxResultBytesB\b\n" +
 	"\x06_leaseB\x0e\n" +
 	"\f_first_lease\"\x81\x02\n" +
 	"\x0eNamespaceWatch\x12*\n" +
@@ -1785,7 +1804,7 @@ const file_internal_wire_namespace_proto_rawDesc = "" +
 	"\vlease_count\x18\f \x01(\x03R\n" +
 	"leaseCount\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\r \x01(\bR\tisDeleted\"\xd1\x03\n" +
+	"is_deleted\x18\r \x01(\bR\tisDeleted\"\xf0\x03\n" +
 	"\x0fNamespaceResult\x128\n" +
 	"\afailure\x18\x01 \x01(\x0e2\x1e.epochkv.wire.NamespaceFailureR\afailure\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
@@ -1797,7 +1816,9 @@ const file_internal_wire_namespace_proto_rawDesc = "" +
 	"\x06events\x18\b \x03(\v2\x1c.epochkv.wire.NamespaceEventR\x06events\x12#\n" +
 	"\rnext_revision\x18\t \x01(\x03R\fnextRevision\x12#\n" +
 	"\rnext_sequence\x18\n" +
-	" \x01(\x04R\fnextSequence\"\xaf\x02\n" +
+	" \x01(\x04R\fnextSequence\x12\x1d\n" +
+	"\n" +
+	"is_omitted\x18\v \x01(\bR\tisOmitted\"\xaf\x02\n" +
 	"\x0fOperationResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +
 	"\x04keys\x18\x02 \x03(\v2\x18.epochkv.wire.KeyVersionR\x04keys\x12\x14\n" +

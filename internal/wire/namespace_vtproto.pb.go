@@ -57,6 +57,7 @@ func (m *NamespaceRead) CloneVT() *NamespaceRead {
 	r := new(NamespaceRead)
 	r.Transaction = m.Transaction.CloneVT()
 	r.WithLeaseKeys = m.WithLeaseKeys
+	r.MaxResultBytes = m.MaxResultBytes
 	if rhs := m.Lease; rhs != nil {
 		tmpVal := *rhs
 		r.Lease = &tmpVal
@@ -432,6 +433,7 @@ func (m *NamespaceResult) CloneVT() *NamespaceResult {
 	r.HasMoreLeases = m.HasMoreLeases
 	r.NextRevision = m.NextRevision
 	r.NextSequence = m.NextSequence
+	r.IsOmitted = m.IsOmitted
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*NamespaceLease, len(rhs))
 		for k, v := range rhs {
@@ -566,6 +568,9 @@ func (this *NamespaceRead) EqualVT(that *NamespaceRead) bool {
 		return false
 	}
 	if p, q := this.FirstLease, that.FirstLease; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.MaxResultBytes != that.MaxResultBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1127,6 +1132,9 @@ func (this *NamespaceResult) EqualVT(that *NamespaceResult) bool {
 	if this.NextSequence != that.NextSequence {
 		return false
 	}
+	if this.IsOmitted != that.IsOmitted {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1356,6 +1364,11 @@ func (m *NamespaceRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxResultBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxResultBytes))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.FirstLease != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FirstLease))
@@ -2332,6 +2345,16 @@ func (m *NamespaceResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOmitted {
+		i--
+		if m.IsOmitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.NextSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextSequence))
 		i--
@@ -2618,6 +2641,9 @@ func (m *NamespaceRead) SizeVT() (n int) {
 	}
 	if m.FirstLease != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FirstLease))
+	}
+	if m.MaxResultBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxResultBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3031,6 +3057,9 @@ func (m *NamespaceResult) SizeVT() (n int) {
 	}
 	if m.NextSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextSequence))
+	}
+	if m.IsOmitted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3508,6 +3537,25 @@ func (m *NamespaceRead) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FirstLease = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxResultBytes", wireType)
+			}
+			m.MaxResultBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxResultBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6155,6 +6203,26 @@ func (m *NamespaceResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6948,6 +7016,25 @@ func (m *NamespaceRead) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FirstLease = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxResultBytes", wireType)
+			}
+			m.MaxResultBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxResultBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9577,6 +9664,26 @@ func (m *NamespaceResult) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,7 +13,9 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -38,6 +40,9 @@ type localOwner struct {
 	// changed is closed and replaced at each commit.
 	changed                 chan struct{}
 	sequence, responseBytes int
+	// largeReadGate, if not nil, holds back the large responses to reads until it is closed. largeReadCount counts them.
+	largeReadGate  chan struct{}
+	largeReadCount atomic.Int64
 }
 
 func (o *localOwner) TryDo(ctx context.Context, request *api.Request) (*api.Response, error) {
@@ -46,6 +51,10 @@ func (o *localOwner) TryDo(ctx context.Context, request *api.Request) (*api.Resp
 
 func (o *localOwner) Do(ctx context.Context, request *api.Request) (*api.Response, error) {
 	response, changed, err := o.evaluate(request.CloneVT())
+	if o.largeReadGate != nil && len(response.Value) > largeValueBytes {
+		o.largeReadCount.Add(1)
+		<-o.largeReadGate
+	}
 	var result wire.NamespaceResult
 	if request.WaitMs == 0 || result.UnmarshalVTUnsafe(response.Value) != nil || len(result.Events) > 0 {
 		return response, err
@@ -271,4 +280,29 @@ func TestStalledWatchesKeepBoundedMemoryAndMissNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFewReadsOfALargeValueAreInFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount, maxInFlightCount = 64, 8
+		l := newTestListener(t)
+		l.commit(newPut("k", largeValueBytes))
+		l.owner.largeReadGate = make(chan struct{})
+		var readers sync.WaitGroup
+		for range readCount {
+			readers.Go(func() {
+				recorder := httptest.NewRecorder()
+				l.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/v3/kv/range", strings.NewReader(`{"key": "aw=="}`)))
+				if recorder.Code != http.StatusOK || recorder.Body.Len() < largeValueBytes {
+					t.Errorf("a read has status %d and %d bytes, expected the value", recorder.Code, recorder.Body.Len())
+				}
+			})
+		}
+		synctest.Wait()
+		if count := l.owner.largeReadCount.Load(); count > maxInFlightCount {
+			t.Errorf("%d large responses are in flight, expected at most %d", count, maxInFlightCount)
+		}
+		close(l.owner.largeReadGate)
+		readers.Wait()
+	})
 }

@@ -23,11 +23,22 @@ const (
 
 var errFetchStalled = errors.New("the read has waited too long while others need its buffer")
 
-// limitValue makes a read omit a value that needs a counted buffer.
+// limitValue makes a read omit a value, or a transaction's results, that need a counted buffer.
 func (c *keyCall) limitValue() {
-	if c.request.Operation == api.Operation_OPERATION_GET && !c.request.KeysOnly && c.sender.gateway.cluster.omitsLargeValues() {
+	cluster := &c.sender.gateway.cluster
+	isLimited := c.request.Operation == api.Operation_OPERATION_GET && !c.request.KeysOnly
+	if isLimited && cluster.omitsLargeValues() {
 		c.request.MaxValueBytes = limiter.UncountedBytes
 	}
+}
+
+// sendRequest sends request, and fetches a value that its response omits.
+func (s *service) sendRequest(ctx context.Context, request *api.Request) (*api.Response, error) {
+	response, err := s.backend.TryDo(ctx, request)
+	if response.GetOmittedValueBytes() != 0 {
+		return s.fetchValue(ctx, request, response)
+	}
+	return response, err
 }
 
 // fetchValue completes response, which answers the read request, if that has omitted its value.
@@ -36,10 +47,13 @@ func (s *service) fetchValue(ctx context.Context, request *api.Request, response
 	defer cancel(nil)
 	account := s.buffers.NewAccount(getSenderName(ctx), func() { cancel(errFetchStalled) })
 	defer account.Close()
-	byteCount := 0
+	byteCount, maxBytes := 0, api.MaxValueBytes
+	if request.Transaction != nil {
+		maxBytes = api.MaxTransactionBytes
+	}
 	for timeout := firstFetchTimeout; err == nil && response.OmittedValueBytes != 0; timeout *= 2 {
 		// A value that keeps growing ends at the largest size.
-		byteCount = min(max(2*byteCount, int(response.OmittedValueBytes)), api.MaxValueBytes)
+		byteCount = min(max(2*byteCount, int(response.OmittedValueBytes)), maxBytes)
 		if err := resizeForResponse(account, byteCount, true); err != nil {
 			return nil, err
 		}

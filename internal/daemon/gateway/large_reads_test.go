@@ -55,7 +55,7 @@ func (o *largeValueOwner) TryDo(ctx context.Context, request *api.Request) (*api
 	o.sentCount, o.sendingCount, o.peakCount = o.sentCount+1, o.sendingCount+1, max(o.peakCount, o.sendingCount+1)
 	sleep(10 * time.Millisecond)
 	o.sendingCount--
-	return &api.Response{Version: 2, Value: o.value}, nil
+	return &api.Response{Version: 2, Token: 1, Value: o.value}, nil
 }
 
 // runWithLargeValues gives test the context of a call with the default timeout.
@@ -64,7 +64,7 @@ func runWithLargeValues(t *testing.T, test func(*testing.T, context.Context, *se
 		owner := &largeValueOwner{value: make([]byte, api.MaxValueBytes), readKeys: map[string]bool{}}
 		g := New(Config{
 			Backend: owner, Buffers: limiter.NewBuffers(limiter.MinBufferBytes),
-			GetCluster: func() (Cluster, error) { return Cluster{Version: ids.ClusterVersion4}, nil },
+			GetCluster: func() (Cluster, error) { return Cluster{Version: ids.MaxClusterVersion}, nil },
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), client.DefaultRequestTimeout)
 		defer cancel()
@@ -80,12 +80,22 @@ func runWithLargeValues(t *testing.T, test func(*testing.T, context.Context, *se
 }
 
 func TestOwnerSendsOnlyTheValuesThatHaveRoom(t *testing.T) {
+	get := &api.GetRequest{Key: "key"}
+	for name, read := range map[string]func(context.Context, *service) (any, error){
+		"Get":      func(ctx context.Context, s *service) (any, error) { return s.Get(ctx, get) },
+		"GetLease": func(ctx context.Context, s *service) (any, error) { return s.GetLease(ctx, get) },
+	} {
+		t.Run(name, func(t *testing.T) { checkLargeReads(t, read) })
+	}
+}
+
+func checkLargeReads(t *testing.T, read func(context.Context, *service) (any, error)) {
 	runWithLargeValues(t, func(t *testing.T, ctx context.Context, s *service, owner *largeValueOwner) {
 		const readCount, fittingCount, fetchingCount = 200, limiter.MinBufferBytes * 3 / 4 >> 20, maxFetchingBytes >> 20
 		errs := make(chan error, readCount)
 		for range readCount {
 			go func() {
-				_, err := s.Get(ctx, &api.GetRequest{Key: "key"})
+				_, err := read(ctx, s)
 				errs <- err
 			}()
 		}

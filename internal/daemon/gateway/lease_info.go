@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
+	"fmt"
 	"iter"
 	"strings"
 	"time"
@@ -12,15 +14,24 @@ import (
 )
 
 func (s *service) GetLease(ctx context.Context, request *api.GetRequest) (*api.LeaseInfo, error) {
-	key, err := authorizeKey(ctx, request, api.Operation_OPERATION_GET)
+	call := newGetCall(request)
+	call.request.WithLeaseTimes = true
+	if err := call.prepareRequest(ctx); err != nil {
+		return nil, err
+	}
+	response, err := s.sendRequest(ctx, call.request)
 	if err != nil {
 		return nil, err
 	}
-	lease, err := s.backend.GetLease(ctx, key)
-	if err != nil {
-		return nil, err
+	if response.Token == 0 && response.HolderCount == 0 {
+		return nil, fmt.Errorf("lease %w: the key holds a plain value", client.ErrNotFound)
 	}
-	return newLeaseInfo(lease), nil
+	info := &api.LeaseInfo{
+		Entry: newEntry(client.NewResult(call.key, response).Record), State: api.LeaseInfo_HELD,
+		Times: cmp.Or(response.LeaseTimes, &api.LeaseTimes{}),
+	}
+	info.Entry.Epoch = response.Epoch
+	return info, nil
 }
 
 func (s *service) GetLeaseHistory(ctx context.Context, request *api.GetRequest) (*api.LeaseHistory, error) {
@@ -92,7 +103,7 @@ func readFilteredPage[Item any, Message interface{ SizeVT() int }](ctx context.C
 }
 
 func newLeaseInfo(lease client.LeaseInfo) *api.LeaseInfo {
-	info := &api.LeaseInfo{
+	return &api.LeaseInfo{
 		Entry: newEntry(lease.Record),
 		State: api.LeaseInfo_State(api.LeaseInfo_State_value[strings.ToUpper(string(lease.State))]),
 		Times: &api.LeaseTimes{
@@ -100,8 +111,6 @@ func newLeaseInfo(lease client.LeaseInfo) *api.LeaseInfo {
 			AcquiredAtMs: encodeUnixTime(lease.AcquiredAt), EndedAtMs: encodeUnixTime(lease.EndedAt),
 		},
 	}
-	info.Entry.Epoch = lease.Epoch
-	return info
 }
 
 // encodeUnixTime returns 0 for the zero time.

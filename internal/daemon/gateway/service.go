@@ -68,11 +68,7 @@ func (s *service) forward(ctx context.Context, call keyCall) (*api.Entry, error)
 	if err := s.prepareCall(ctx, &call); err != nil {
 		return nil, err
 	}
-	response, err := s.backend.TryDo(ctx, call.request)
-	if response.GetOmittedValueBytes() != 0 {
-		response, err = s.fetchValue(ctx, call.request, response)
-	}
-	return call.convertResponse(response, err)
+	return call.convertResponse(s.sendRequest(ctx, call.request))
 }
 
 func (s *service) prepareCall(ctx context.Context, call *keyCall) error {

@@ -92,3 +92,20 @@ func TestEndOfASessionMakesItsNoticesWhenTheyAreTaken(t *testing.T) {
 	requireEqual(t, "first notice count", o.evaluator.TakeSessionChecks(10, checkNotice), 10)
 	requireEqual(t, "remaining notice count", o.evaluator.TakeSessionChecks(math.MaxInt, checkNotice), askerCount-10)
 }
+
+func TestOnlyATransactionWithoutWritesOmitsLargeResults(t *testing.T) {
+	o := newTestOwner(t)
+	o.put("key", strings.Repeat("v", 997))
+	get, put := &api.TransactionOperation{Operation: opGet, Key: []byte("key")}, &api.TransactionOperation{Operation: opPut, Key: []byte("{key}")}
+	for _, test := range []struct {
+		second                 *api.TransactionOperation
+		maxBytes, omittedBytes uint32
+		recordCount            int
+	}{{get, 1999, 2000, 0}, {get, 2000, 0, 2}, {put, 1, 0, 2}} {
+		request := newTransaction(get, test.second)
+		request.MaxValueBytes = test.maxBytes
+		response := o.call(request, statusOK)
+		requireEqual(t, "omitted_value_bytes", response.OmittedValueBytes, test.omittedBytes)
+		requireEqual(t, "record count", len(response.Records), test.recordCount)
+	}
+}

@@ -47,6 +47,8 @@ func (e *Evaluator) runTransaction(request *api.Request, response *api.Response)
 		response.Status = api.Status_STATUS_OVERLOADED
 		response.Message = fmt.Sprintf("the node has no room to keep %d bytes of results for a repetition: read large values in a separate call",
 			plan.resultBytes)
+	case request.MaxValueBytes != 0 && plan.resultBytes > int(request.MaxValueBytes) && !request.IsWrite():
+		response.OmittedValueBytes = uint32(plan.resultBytes)
 	default:
 		response.Records = e.results.records.getAll()
 		e.commitPlan(&plan)

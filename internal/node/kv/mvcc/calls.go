@@ -108,6 +108,9 @@ func Read(partition *Partition, tag, call []byte) []byte {
 	default:
 		result.Head = &n.head
 	}
+	if failed == nil && read.MaxResultBytes != 0 && result.SizeVT() > int(read.MaxResultBytes) {
+		result = &wire.NamespaceResult{IsOmitted: true}
+	}
 	return n.encodeResult(result, failed)
 }
 
