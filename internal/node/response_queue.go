@@ -136,7 +136,7 @@ func (o *ownerState) replaceOversizedResponse(pending *pendingResponse) *api.Res
 		Message: fmt.Sprintf("the response has %d bytes, the limit is %d", pending.size, api.MaxClientFrameBytes),
 	}
 	if pending.isWrite {
-		failure.Status = api.Status_STATUS_OUTCOME_EXPIRED
+		failure.Status = api.Status_STATUS_IN_DOUBT
 	}
 	pending.size = failure.SizeVT()
 	return failure

@@ -60,6 +60,6 @@ func TestOversizedResponseFailsOnlyItsCall(t *testing.T) {
 		{Scan: &wire.NamespaceScan{Keys: &wire.KeyRange{Key: []byte("k"), End: large}, Limit: 1}},
 	}}
 	callNamespace(read, &wire.NamespaceRead{Transaction: scans}, api.Status_STATUS_TOO_LARGE)
-	callNamespace(write, &wire.NamespaceWrite{Transaction: scans}, api.Status_STATUS_OUTCOME_EXPIRED)
+	callNamespace(write, &wire.NamespaceWrite{Transaction: scans}, api.Status_STATUS_TOO_LARGE)
 	callNamespace(write, &wire.NamespaceWrite{IsDeletion: true}, api.Status_STATUS_OK)
 }

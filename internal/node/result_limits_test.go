@@ -105,3 +105,13 @@ func TestRetryOfALargeTransactionIsUnknownOnlyAboveTheNodeLimit(t *testing.T) {
 		}
 	}
 }
+
+// A client starts a write again after any other failure, and would apply it twice.
+func TestOversizedResponseLeavesAWriteInDoubt(t *testing.T) {
+	for isWrite, expected := range map[bool]api.Status{false: api.Status_STATUS_TOO_LARGE, true: api.Status_STATUS_IN_DOUBT} {
+		pending := pendingResponse{size: api.MaxClientFrameBytes + 1, isWrite: isWrite}
+		if response := new(ownerState).replaceOversizedResponse(&pending); response.Status != expected || pending.size != response.SizeVT() {
+			t.Errorf("isWrite %t: response {%v} with size %d, expected status %v", isWrite, response, pending.size, expected)
+		}
+	}
+}

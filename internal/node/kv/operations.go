@@ -119,7 +119,7 @@ func (e *Evaluator) execute(request *api.Request, response *api.Response) {
 	var previousVersion ids.Version
 	if operation.writeKey == nil {
 		start := e.getEntryPosition()
-		if operation.write(e, request, response); len(e.entry) > maxRequestEffectBytes {
+		if operation.write(e, request, response); len(e.entry) > maxRequestEffectBytes || len(response.Value) > maxResultBytes {
 			e.rejectOversizedWrite(start, response)
 		}
 	} else {

@@ -123,11 +123,11 @@ func (e *Evaluator) answerWatch(read *query, response *api.Response) (isFinal bo
 	e.dependency = after
 	e.collectEvents(read, after, needsRenewals, response)
 	// An owner of release 0.4.0 can have written a version whose events no page holds.
-	if response.SizeVT() > maxEventResponseBytes {
+	if response.SizeVT() > maxResultBytes {
 		*response = api.Response{
 			Status: api.Status_STATUS_HISTORY_LOST,
 			Message: fmt.Sprintf("the %d events of version %d exceed the limit of %d bytes",
-				len(response.Events), response.Events[0].Record.Version, maxEventResponseBytes),
+				len(response.Events), response.Events[0].Record.Version, maxResultBytes),
 		}
 		return true
 	}

@@ -10,14 +10,12 @@ import (
 // The bounds on what an Evaluator produces, in encoded bytes. journal/size-bounds.md derives them.
 const (
 	// maxRequestEffectBytes bounds the effects of a write, without its outcome and its handoffs.
-	// Only a call of a namespace can reach it.
+	// Only a call of a namespace can reach it. A member of release 0.4.0 accepts messages of up to 64 MiB.
 	maxRequestEffectBytes = 40 << 20
-	// MaxEntryBytes bounds every entry. A member of release 0.4.0 accepts a message with one.
-	MaxEntryBytes = maxRequestEffectBytes + 8<<20
 	// maxExpiryBytes ends an entry of expiries, whatever the backlog. A watch's page must hold their events, which share a version.
 	maxExpiryBytes = 1 << 20
-	// maxEventResponseBytes leaves room in a frame for the fields that the node adds to a response.
-	maxEventResponseBytes = api.MaxClientFrameBytes - 1<<10
+	// maxResultBytes leaves room in a frame for the fields that the node adds to a response.
+	maxResultBytes = api.MaxClientFrameBytes - 1<<10
 )
 
 // entryPosition is a point in the entry under construction.
@@ -33,8 +31,9 @@ func (e *Evaluator) getEntryPosition() entryPosition {
 // rejectOversizedWrite discards the effects of a write from start on, and replaces its response.
 func (e *Evaluator) rejectOversizedWrite(start entryPosition, response *api.Response) {
 	*response = api.Response{
-		Status:  api.Status_STATUS_TOO_LARGE,
-		Message: fmt.Sprintf("the write needs %d bytes in the log, the limit is %d", len(e.entry), maxRequestEffectBytes),
+		Status: api.Status_STATUS_TOO_LARGE,
+		Message: fmt.Sprintf("the write needs %d bytes in the log and %d for its result, the limits are %d and %d",
+			len(e.entry), len(response.Value), maxRequestEffectBytes, maxResultBytes),
 	}
 	e.entry, e.tailVersion, e.hasWallTime, e.freedLocks = e.entry[:start.entryBytes], start.tailVersion, false, nil
 	e.pending.truncate(start.pendingCount)
