@@ -72,6 +72,9 @@ func (c *connection) sendToClient(deliver func()) {
 }
 
 func (s *simulation) decodeResponse(sender *machine, payload []byte) *api.Response {
+	if len(payload) > api.MaxClientFrameBytes {
+		s.fail("%s sent a response of %d bytes, expected at most %d", sender.name, len(payload), api.MaxClientFrameBytes)
+	}
 	response := &api.Response{}
 	if err := response.UnmarshalVT(payload); err != nil {
 		s.fail("%s sent an invalid response: %v", sender.name, err)

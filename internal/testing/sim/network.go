@@ -129,9 +129,15 @@ func (s *simulation) sendDatagram(l *link, deliver func()) {
 	}
 }
 
+// maxMessageBytes is what a member of release 0.4.0 accepts.
+const maxMessageBytes = 64 << 20
+
 // sendMessage carries envelope to whichever process runs at the end of the link to intended when it arrives.
 func (s *simulation) sendMessage(sender *process, intended *machine, channel host.Channel, envelope *wire.Envelope) {
 	payload, entryCount := encodeMessage(envelope), sender.getMeter().chargeSentMessage(envelope)
+	if len(payload) > maxMessageBytes {
+		s.fail("%s sent a message of %d bytes, expected at most %d", sender.machine.name, len(payload), maxMessageBytes)
+	}
 	sender.processor.chargeFrame(payload)
 	to := s.routeMessage(sender, intended, channel)
 	if to == nil {
