@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -107,5 +108,26 @@ func TestOnlyATransactionWithoutWritesOmitsLargeResults(t *testing.T) {
 		response := o.call(request, statusOK)
 		requireEqual(t, "omitted_value_bytes", response.OmittedValueBytes, test.omittedBytes)
 		requireEqual(t, "record count", len(response.Records), test.recordCount)
+	}
+}
+
+func TestNestingAndElementsOfACallAreBoundedBeforeItIsDecoded(t *testing.T) {
+	o := newNamespaceOwner(t)
+	comparison := &wire.NamespaceComparison{Keys: &wire.KeyRange{Key: make([]byte, 8<<10)}}
+	nest := func(depth int) *wire.NamespaceTransaction {
+		transaction := &wire.NamespaceTransaction{Comparisons: []*wire.NamespaceComparison{comparison}}
+		for range depth - 1 {
+			transaction = newNamespaceTransaction(&wire.NamespaceOperation{Transaction: transaction})
+		}
+		return transaction
+	}
+	for transaction, expected := range map[*wire.NamespaceTransaction]wire.NamespaceFailure{
+		nest(256): failureNone,
+		nest(257): failureInvalid,
+		{Failure: []*wire.NamespaceOperation{{Transaction: nest(256)}}}:        failureInvalid,
+		{Comparisons: slices.Repeat([]*wire.NamespaceComparison{{}}, 1<<17+1)}: failureInvalid,
+	} {
+		o.write(&wire.NamespaceWrite{Transaction: transaction}, expected)
+		requireEqual(t, "failure of a read", o.submitCall(api.Operation_OPERATION_NAMESPACE_READ, &wire.NamespaceRead{Transaction: transaction}).Failure, expected)
 	}
 }

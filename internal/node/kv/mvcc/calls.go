@@ -35,7 +35,17 @@ func newInvalidFailure(format string, arguments ...any) *failure {
 	return &failure{wire.NamespaceFailure_NAMESPACE_FAILURE_INVALID, fmt.Sprintf(format, arguments...)}
 }
 
-func decodeCall(message interface{ UnmarshalVTUnsafe([]byte) error }, call []byte) *failure {
+type decodable interface{ UnmarshalVTUnsafe([]byte) error }
+
+// decodeNestedCall is decodeCall for a message with a transaction.
+func decodeNestedCall(message decodable, call []byte) *failure {
+	if failed := checkNesting(call); failed != nil {
+		return failed
+	}
+	return decodeCall(message, call)
+}
+
+func decodeCall(message decodable, call []byte) *failure {
 	if err := message.UnmarshalVTUnsafe(call); err != nil {
 		return newInvalidFailure("the call of %d bytes is no %T: %v", len(call), message, err)
 	}
@@ -54,7 +64,7 @@ func (n *namespace) encodeResult(result *wire.NamespaceResult, failed *failure) 
 func Write(partition *Partition, tag, call []byte) []byte {
 	n, write, result := openNamespace(partition, tag), new(wire.NamespaceWrite), new(wire.NamespaceResult)
 	n.budget = newBudget(maxWriteResultBytes)
-	failed := decodeCall(write, call)
+	failed := decodeNestedCall(write, call)
 	switch {
 	case failed != nil:
 	case write.Creation != nil:
@@ -94,7 +104,7 @@ func (n *namespace) finishWrite() {
 func Read(partition *Partition, tag, call []byte) []byte {
 	n, read, result := openNamespace(partition, tag), new(wire.NamespaceRead), new(wire.NamespaceResult)
 	n.budget = newBudget(maxReadResultBytes)
-	failed := decodeCall(read, call)
+	failed := decodeNestedCall(read, call)
 	switch {
 	case failed != nil:
 	case !n.exists():
