@@ -29,6 +29,9 @@ const (
 	MaxTTL     = 7 * 24 * time.Hour
 )
 
+// MaxLeaseDelay bounds the lease delay of a restore or an accepted loss. It is the longest TTL in an etcd namespace.
+const MaxLeaseDelay = 49 * 24 * time.Hour
+
 // GrantTimeout is the serving time within which a waiter must renew the lease that a lock's queue has granted to it,
 // unless its TTL is shorter. The lock then passes to the next waiter.
 const GrantTimeout = 4 * time.Second

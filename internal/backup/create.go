@@ -79,8 +79,7 @@ func copyPartition(ctx context.Context, store fanout.Requester, send fanout.Send
 		if key == markerKey || record.Token != 0 && strings.HasPrefix(key, lockPrefix) {
 			return errIncompleteSource
 		}
-		// No token survives a restore. So an attached lease keeps only its TTL, and what exists only for its holders ends.
-		if record.Token == 0 && (record.SessionToken != 0 || record.HolderCount != 0) {
+		if !isRestorable(record) {
 			delete(image.records, key)
 		}
 		record.SessionKey, record.SessionToken, record.IsSession, record.IsOffered = nil, 0, false, false
@@ -106,6 +105,12 @@ func copyPartition(ctx context.Context, store fanout.Requester, send fanout.Send
 		}
 	}
 	return nil
+}
+
+// isRestorable is false for a record that exists only for its holders or its session, since no token survives a restore.
+// An attached lease keeps its TTL.
+func isRestorable(record *api.Record) bool {
+	return record.Token != 0 || record.SessionToken == 0 && record.HolderCount == 0
 }
 
 func readIdempotencyKeys(send fanout.Sender) (keys []*api.Record, _ error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -157,4 +158,33 @@ func TestSnapshotHasTheValuesThatWereReplacedAheadOfItsReader(t *testing.T) {
 			t.Errorf("key %d has %d bytes, expected its old value", index, len(value))
 		}
 	}
+}
+
+func TestBackupWithoutTheBackgroundClassNamesTheUpgrade(t *testing.T) {
+	source := interceptor{epochkvtest.Start(t).Client, func(request *api.Request) error {
+		request.RequestedClass = 0 // As in the command of release 0.3.0, which saves no namespace.
+		return nil
+	}}
+	path := filepath.Join(t.TempDir(), "backup")
+	_, err := Create(t.Context(), source, path)
+	if _, statErr := os.Stat(path); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "upgrade") || statErr == nil {
+		t.Errorf("Create: error %v, and %v for its file, expected the upgrade and no file", err, statErr)
+	}
+}
+
+func TestRestoreOmitsTheSharedAndAttachedKeysOfAnEarlierCommand(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	w, err := createWriter(path)
+	check(t, err)
+	for _, record := range []*api.Record{
+		{Key: []byte("plain")}, {Key: []byte("semaphore"), PermitCount: 4, HolderCount: 1},
+		{Key: []byte("member"), SessionKey: []byte("host"), SessionToken: 3},
+	} {
+		check(t, w.addRecord(record))
+	}
+	check(t, w.commit())
+	file, err := Open(path)
+	check(t, err)
+	defer file.Close()
+	expectRestoredContent(t, file, epochkvtest.Start(t).Client, []client.Record{{Key: "plain"}})
 }

@@ -54,6 +54,9 @@ func (f *File) writeRecords(ctx context.Context, store fanout.Requester) error {
 	var batch []*api.Record
 	batchBytes := 0
 	err := f.visitRecords(func(record *api.Record) error {
+		if !isRestorable(record) { // The command of release 0.3.0 has saved such records.
+			return nil
+		}
 		batch, batchBytes = append(batch, record), batchBytes+record.SizeVT()
 		if len(batch) < maxBatchLength && batchBytes < maxBatchBytes {
 			return nil

@@ -35,13 +35,13 @@ func requireLeaseDelay(command *cobra.Command, missingWrites string) error {
 		return nil
 	}
 	return newUsageError("--lease-delay is required, because nothing records how long a lease from %s lasts: state the longest TTL or "+
-		"Kubernetes lease duration that any client uses (no TTL exceeds %v), or 0 if every holder has stopped", missingWrites, api.MaxTTL)
+		"Kubernetes lease duration that any client uses (no TTL exceeds %v), or 0 if every holder has stopped", missingWrites, api.MaxLeaseDelay)
 }
 
 // convertLeaseDelay returns delay in whole milliseconds, rounded up.
 func convertLeaseDelay(delay time.Duration) (uint64, error) {
-	if delay < 0 || delay > api.MaxTTL {
-		return 0, newUsageError("lease delay %v: expected 0 to %v", delay, api.MaxTTL)
+	if delay < 0 || delay > api.MaxLeaseDelay {
+		return 0, newUsageError("lease delay %v: expected 0 to %v", delay, api.MaxLeaseDelay)
 	}
 	return uint64((delay + time.Millisecond - 1).Milliseconds()), nil
 }

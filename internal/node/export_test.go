@@ -56,3 +56,6 @@ func (n *Node) CompareWithWrongHash() {
 
 // IsRegistered reports whether the node has completed its registration.
 func (n *Node) IsRegistered() bool { return n.isRegistered() }
+
+// GetRestoreState returns what the node knows of its cluster's restore.
+func (n *Node) GetRestoreState() *wire.RestoreState { return n.restore }

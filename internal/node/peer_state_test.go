@@ -45,3 +45,24 @@ func (m *machine) receiveRestoreState(state *wire.RestoreState) {
 	envelope.MapUpdate.Restore = state
 	m.receive(encodeMessage(m.cluster.t, envelope))
 }
+
+func TestBegunRestoreOutlastsARestartAndARollbackOfTheController(t *testing.T) {
+	c := newCluster(t)
+	m := c.machines[0]
+	c.clusterVersion = uint32(ids.ClusterVersion5)
+	raise := &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, LeaseDelayMs: new(uint64), IsRestore: true}
+	m.receiveRestoreState(&wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_AWAITED, Revision: 1})
+	if status := c.callOwner(m, raise).Status; status != api.Status_STATUS_OVERLOADED {
+		t.Errorf("status %v before the node has the checksum, expected OVERLOADED", status)
+	}
+	begun := &wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_AWAITED, BackupChecksum: []byte("first"), LeaseDelayMs: 5}
+	m.receiveRestoreState(begun)
+	begun.LeaseDelayMs, begun.PredecessorClusterIds = 7, []uint64{5}
+	m.receiveRestoreState(begun)
+	c.requireSuccess(m, raise)
+	c.runSteps("settle A B C\nrestart A\nsettle A B C\n")
+	m.receiveRestoreState(&wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_AWAITED, Revision: 10})
+	if state := m.node.GetRestoreState(); !state.EqualVT(begun) {
+		t.Errorf("state {%v}, expected {%v}", state, begun)
+	}
+}

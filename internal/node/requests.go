@@ -138,7 +138,7 @@ func (s *shard) serveRequest(source replyAddress, request *api.Request) bool {
 		return true
 	}
 	if s.restore != nil {
-		if status, message := checkRestorePhase(s.restore.Phase, request); status != api.Status_STATUS_OK {
+		if status, message := s.checkRestorePhase(request); status != api.Status_STATUS_OK {
 			s.responder.rejectRequest(source, request, status, message)
 			return true
 		}

@@ -9,14 +9,12 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// learnRestoreState keeps the newer of state, which can be nil, and the node's own. It logs each new phase,
-// because a controller that has lost a majority of its disks could otherwise reopen the restore.
+// learnRestoreState merges state, which can be nil, into the node's own. It logs each change, because a controller that has
+// lost a majority of its disks could otherwise reopen the restore, or continue it with another backup.
 func (n *Node) learnRestoreState(state *wire.RestoreState) {
-	isNewPhase := state.GetPhase() > n.restore.GetPhase()
-	if isNewPhase || state.GetPhase() == n.restore.GetPhase() && state.GetRevision() > n.restore.GetRevision() {
-		n.restore = state
-	}
-	if isNewPhase && n.incarnation != 0 { // A registration writes its own checkpoint.
+	var isChanged bool
+	n.restore, isChanged = wire.MergeRestoreStates(n.restore, state)
+	if isChanged && n.incarnation != 0 { // A registration writes its own checkpoint.
 		n.writeCheckpoint()
 	}
 }
@@ -33,12 +31,16 @@ func (n *Node) queryRestoreState(now time.Duration) {
 	}
 }
 
-// checkRestorePhase returns STATUS_OK if an owner may evaluate request in phase, and otherwise the rejection.
-func checkRestorePhase(phase wire.RestorePhase, request *api.Request) (status api.Status, message string) {
-	switch {
+// checkRestorePhase returns STATUS_OK if the restore's state lets an owner evaluate request, and otherwise the rejection.
+func (e *environment) checkRestorePhase(request *api.Request) (status api.Status, message string) {
+	switch phase := e.restore.Phase; {
 	case phase == wire.RestorePhase_RESTORE_PHASE_AWAITED:
 		if !request.IsRestore && !isRetryProtocolRequest(request) {
 			return api.Status_STATUS_OVERLOADED, "the cluster serves no client until its restore completes"
+		}
+		// The checksum must precede the records in the log. A controller of release 0.4.0 does not announce it at once.
+		if request.IsRestore && len(e.restore.BackupChecksum) == 0 && e.clusterVersion >= ids.ClusterVersion5 {
+			return api.Status_STATUS_OVERLOADED, "the node has not learned the checksum of the backup yet"
 		}
 	case request.IsRestore:
 		// A delayed or concurrent restore would bring back a key that a client has deleted.

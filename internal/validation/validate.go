@@ -306,8 +306,8 @@ func checkRecovery(request *api.Request) *rejection {
 		return rejectAsInvalid("after_version is %d, the limit is %d", request.AfterVersion, uint64(MaxVersion))
 	case request.LeaseDelayMs == nil:
 		return rejectAsInvalid("%v needs lease_delay_ms: upgrade the epochkv command to release 0.4.0 or later", request.Operation)
-	case *request.LeaseDelayMs > uint64(api.MaxTTL.Milliseconds()):
-		return rejectAsInvalid("lease_delay_ms %d exceeds the maximum TTL of %v", *request.LeaseDelayMs, api.MaxTTL)
+	case *request.LeaseDelayMs > uint64(api.MaxLeaseDelay.Milliseconds()):
+		return rejectAsInvalid("lease_delay_ms %d exceeds the maximum TTL of %v", *request.LeaseDelayMs, api.MaxLeaseDelay)
 	default:
 		return nil
 	}

@@ -106,3 +106,16 @@ func TestOverlappingRestoreOfAnEarlierReleaseKeepsTheLongerLeaseDelay(t *testing
 		t.Errorf("state {%v}, expected an awaited restore with lease_delay_ms 600000", state)
 	}
 }
+
+func TestLostLeaseDelayOfABegunRestoreIsRecoveredFromAReport(t *testing.T) {
+	c := newClusterAwaitingRestore(t)
+	c.mustCall(newRestoreCall(c.newRecovery(time.Second), false, 7))
+	rollBack := c.takeSnapshotForMajorityLoss()
+	expected := c.mustCall(newRestoreCall(c.newRecovery(time.Hour), false, 8)).Status.Restore
+	rollBack()
+	c.nodes[0].restore = expected
+	c.run(time.Minute)
+	if state := c.leader.Restore; state.LeaseDelayMs != expected.LeaseDelayMs || !slices.Equal(state.PredecessorClusterIds, []uint64{7, 8}) {
+		t.Errorf("state {%v}, expected {%v}", state, expected)
+	}
+}

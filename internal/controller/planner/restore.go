@@ -20,14 +20,12 @@ type RestoreDriver struct {
 	isRestoreProposed bool
 }
 
-// RecoverLostState proposes a node's state, which can be nil, if it has a phase or a checksum that the controller has lost.
+// RecoverLostState proposes a node's state, which can be nil, if it has anything that the controller has lost.
 func (d *RestoreDriver) RecoverLostState(reported *wire.RestoreState) {
-	if d.Restore == nil || d.isRestoreProposed || reported.GetPhase() < d.Restore.Phase {
+	if d.Restore == nil || d.isRestoreProposed {
 		return
 	}
-	if reported.Phase > d.Restore.Phase || len(reported.BackupChecksum) > len(d.Restore.BackupChecksum) {
-		next := reported.CloneVT()
-		next.Revision = d.Restore.Revision
+	if next, isChanged := wire.MergeRestoreStates(d.Restore, reported); isChanged {
 		d.proposeRestore(next)
 	}
 }

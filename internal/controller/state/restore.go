@@ -14,11 +14,10 @@ func (s *State) applyRestore(next *wire.RestoreState) {
 	}
 	next.Revision = s.Revision
 	s.Restore, s.RestoreAppliedAt = next, s.clock.Now()
-	if next.Phase == previous.Phase {
-		return
+	if next.Phase != previous.Phase {
+		s.logger.Info("the restore entered a new phase", "phase", next.Phase)
 	}
-	s.logger.Info("the restore entered a new phase", "phase", next.Phase)
-	s.observer.OnRestorePhaseChanged()
+	s.observer.OnRestorePhaseChanged() // The nodes also need the checksum, with which the restore begins.
 }
 
 // GetRemainingLeaseDelay returns an upper bound of the rest of RESTORE_PHASE_LEASE_DELAY. It counts from the time at which

@@ -105,6 +105,14 @@ func getGrowth(current *tailRecord, value []byte) int {
 	return len(value) - len(current.Value)
 }
 
+// getPutGrowth is getGrowth for setValue, which can also change the session.
+func getPutGrowth(current *tailRecord, value, sessionKey []byte) int {
+	if current.isLease() {
+		return getGrowth(current, value)
+	}
+	return getGrowth(current, value) + len(sessionKey) - len(current.SessionKey)
+}
+
 func (e *Evaluator) put(request *api.Request, current *tailRecord, response *api.Response) api.Status {
 	if status := checkWrite(request, current); status != api.Status_STATUS_OK {
 		return status
@@ -118,7 +126,7 @@ func (e *Evaluator) put(request *api.Request, current *tailRecord, response *api
 	case current.isHolder():
 		response.Message = sharedPutMessage
 		return api.Status_STATUS_CONDITION_FAILED
-	case !e.mayGrow && getGrowth(current, request.Value)+len(request.SessionKey) > len(current.SessionKey):
+	case !e.mayGrow && getPutGrowth(current, request.Value, request.SessionKey) > 0:
 		return api.Status_STATUS_QUOTA_EXCEEDED
 	}
 	setValue(current, request.Value, request.SessionKey, request.SessionToken)

@@ -40,7 +40,7 @@ func (e *Evaluator) acquire(request *api.Request, current *tailRecord, response 
 		return api.Status_STATUS_CONDITION_FAILED
 	case isHeld && !isExpired && !isEnqueue:
 		return api.Status_STATUS_LEASE_HELD
-	case !e.mayGrow && (!isExpired || isEnqueue):
+	case !e.mayGrow && (!isExpired || isEnqueue), !e.hasReserve() && getReplacementGrowth(current, request) > 0:
 		return api.Status_STATUS_QUOTA_EXCEEDED
 	}
 	if isExpired {
@@ -74,6 +74,11 @@ func (e *Evaluator) acquire(request *api.Request, current *tailRecord, response 
 	e.grant(&lease)
 	describeLease(&lease, response)
 	return api.Status_STATUS_OK
+}
+
+// getReplacementGrowth returns the number of bytes by which the lease of request exceeds the expired one in current.
+func getReplacementGrowth(current *tailRecord, request *api.Request) int {
+	return len(request.Value) + len(request.Holder) + len(request.SessionKey) - len(current.Value) - len(current.Holder) - len(current.SessionKey)
 }
 
 // grant stores lease with a new token.

@@ -5,11 +5,16 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/admin"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 func TestRestoredLeaseLastsUntilTheClusterOpens(t *testing.T) {
 	c := startCluster(t).replaceByAwaitingCluster()
-	_, err := c.client.Do(c.ctx, &api.Request{
+	controller := admin.New(admin.Config{Controllers: []string{c.GetProcess("c1").Address}})
+	_, err := controller.AdvanceRestore(c.ctx, &wire.RestoreRequest{BackupChecksum: []byte("checksum"), Recovery: &wire.Recovery{}}, admin.Wait{})
+	check(t, err)
+	_, err = c.client.Do(c.ctx, &api.Request{
 		Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("job"), Holder: []byte("worker"),
 		TtlMs: uint32(api.MinTTL.Milliseconds()), IsRestore: true,
 	})

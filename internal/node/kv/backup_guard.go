@@ -1,0 +1,26 @@
+package kv
+
+import (
+	"fmt"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+)
+
+// lastFullySavedVersion is the highest cluster version all of whose kinds of record the backup command of release 0.4.0
+// handles. A later version serves no backup until it either is named here, or lets a newer command identify itself.
+// docs/internals/formats.md has the steps.
+const lastFullySavedVersion = ids.ClusterVersion5
+
+// isIncompleteBackup reports whether request belongs to a backup that could omit or misread a record. Only a backup lists
+// the idempotency keys, in each partition, and it has the background class from release 0.4.0 on.
+func (e *Evaluator) isIncompleteBackup(request *api.Request) bool {
+	return request.ListKind == api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS && e.clusterVersion >= ids.ClusterVersion4 &&
+		(e.clusterVersion > lastFullySavedVersion || request.RequestedClass != api.RequestClass_REQUEST_CLASS_BACKGROUND)
+}
+
+func (e *Evaluator) rejectIncompleteBackup(response *api.Response) {
+	response.Status = api.Status_STATUS_INVALID
+	response.Message = fmt.Sprintf("this backup would omit records of cluster version %d: upgrade the epochkv command to the servers' release",
+		e.clusterVersion)
+}
