@@ -33,7 +33,7 @@ func openStore(config Config, h host.Host, onFailure func(error)) (*store, diskC
 		return nil, diskContent{}, err
 	}
 	log, records, err := wal.Open(s.fs, wal.Options{
-		SegmentBytes: config.Tuning.SegmentBytes, OnFailure: s.fail, ReadOnlyBelowFormat: uint32(ids.MinClusterVersion),
+		SegmentBytes: config.Tuning.SegmentBytes, Nonce: config.Nonce, OnFailure: s.fail, ReadOnlyBelowFormat: uint32(ids.MinClusterVersion),
 	})
 	if err != nil {
 		return nil, diskContent{}, err

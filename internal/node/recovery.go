@@ -80,7 +80,9 @@ func (n *Node) recoverCopies() error {
 
 // recoverLog opens the write-ahead log, with the space of the reserve if the file system is full.
 func (n *Node) recoverLog() (*wal.Recovery, error) {
-	options := wal.Options{SegmentBytes: n.tuning.SegmentBytes, OnFailure: n.log.handleFailure, OnDamage: n.log.createDamageFile}
+	options := wal.Options{
+		SegmentBytes: n.tuning.SegmentBytes, Nonce: n.config.Nonce, OnFailure: n.log.handleFailure, OnDamage: n.log.createDamageFile,
+	}
 	options.ReadOnlyBelowFormat = uint32(ids.MinClusterVersion) // The node may have to exit instead of registering.
 	if n.config.DiskQuotaBytes > 0 {
 		options.OnNoSpace = n.noteDiskError

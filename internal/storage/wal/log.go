@@ -30,6 +30,9 @@ type Offset uint64
 type Options struct {
 	// SegmentBytes is the size that segments grow to, by doubling. 0 means DefaultSegmentBytes.
 	SegmentBytes int64
+	// Nonce is a random number, above which the sequences continue. A recycled segment keeps its old records, so a client
+	// that knew its sequence could store a value that passes for a frame.
+	Nonce uint64
 	// OnFailure is called once, like a done callback of SubmitJob, if a disk operation fails. Durable never advances afterwards.
 	OnFailure func(error)
 	// OnDamage, if set, is called before recovery destroys the evidence of damage. Its error ends the recovery.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/storage/vfs"
@@ -37,6 +36,7 @@ func Recover(fs vfs.FS, options Options, isSelected func(data []byte) bool) (*Re
 		return nil, fmt.Errorf("open log: SegmentBytes is %d, expected 0 or more", options.SegmentBytes)
 	}
 	recovery := &Recovery{Log: newLog(fs, options)}
+	recovery.Log.segments.lastSequence = options.Nonce % maxInitialSequence
 	if err := recovery.recoverLog(fs, isSelected); err != nil {
 		return nil, fmt.Errorf("open log: %w", err)
 	}
@@ -74,8 +74,6 @@ func (r *Recovery) recoverLog(fs vfs.FS, isSelected func(data []byte) bool) erro
 			return err
 		}
 	}
-	// A recycled segment keeps its old records. A client that knew its sequence could store a value that passes for a frame.
-	log.segments.lastSequence = rand.Uint64N(maxInitialSequence)
 	if len(scans) > 0 {
 		log.segments.lastSequence = max(log.segments.lastSequence, scans[len(scans)-1].sequence)
 	}

@@ -171,7 +171,7 @@ func TestFramesInRecycledRecordsAreNoDamage(t *testing.T) {
 	const sectorCount = 64
 	disk := vfs.NewMemory(rand.New(rand.NewPCG(1, 0)))
 	sectorBytes := disk.SectorBytes()
-	options, h := Options{SegmentBytes: int64((sectorCount + 1) * sectorBytes)}, &manualHost{}
+	options, h := Options{SegmentBytes: int64((sectorCount + 1) * sectorBytes), Nonce: 1 << 40}, &manualHost{}
 	log, _, err := Open(disk, options)
 	if err != nil {
 		t.Fatal(err)
