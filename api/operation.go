@@ -36,6 +36,9 @@ func (r *Request) HasGeneratedKey() bool {
 	return bytes.HasPrefix(r.IdempotencyKey, []byte(GeneratedKeyPrefix))
 }
 
+// AnonymousSequenceBit is set in the sequence of an HTTP or gRPC write that has no identity of its caller.
+const AnonymousSequenceBit = 1 << 63
+
 // HasFence reports whether any condition is a fence.
 func (t *Transaction) HasFence() bool {
 	return slices.ContainsFunc(t.GetConditions(), func(condition *Condition) bool { return condition.GetFence() != nil })

@@ -111,7 +111,8 @@ type Request struct {
 	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Key   []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte `protobuf:"bytes,7,opt,name=value,proto3" json:"value,omitempty"`
-	// client_id and sequence form a write's request ID, which all its attempts share.
+	// client_id and sequence form a write's request ID, which all its attempts share. The highest bit of sequence marks an
+	// anonymous write, which a proxy can repeat under another request ID.
 	ClientId uint64 `protobuf:"fixed64,8,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	Sequence uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// seen_version is a commit_version of this partition or an ancestor, received before the first attempt.
@@ -673,6 +674,8 @@ type Response struct {
 	// failed_operation_number comes with a transaction's LEASE_HELD or LEASE_LOST. It is the index, plus 1, of the
 	// operation that lacks its key's current token.
 	FailedOperationNumber uint32 `protobuf:"varint,37,opt,name=failed_operation_number,json=failedOperationNumber,proto3" json:"failed_operation_number,omitempty"`
+	// may_repeat_applied_write comes with the failure of an anonymous write, if one with the same content has applied lately.
+	MayRepeatAppliedWrite bool `protobuf:"varint,38,opt,name=may_repeat_applied_write,json=mayRepeatAppliedWrite,proto3" json:"may_repeat_applied_write,omitempty"`
 	// window, if not 0, bounds the unanswered requests of this one's class that the client should have at this node.
 	// It replaces the last value. docs/internals/load-control.md has the rules.
 	Window uint32 `protobuf:"varint,110,opt,name=window,proto3" json:"window,omitempty"`
@@ -949,6 +952,13 @@ func (x *Response) GetFailedOperationNumber() uint32 {
 	return 0
 }
 
+func (x *Response) GetMayRepeatAppliedWrite() bool {
+	if x != nil {
+		return x.MayRepeatAppliedWrite
+	}
+	return false
+}
+
 func (x *Response) GetWindow() uint32 {
 	if x != nil {
 		return x.Window
@@ -1098,7 +1108,7 @@ const file_api_request_proto_rawDesc = "" +
 	"\x05actor\x18\x9e\x01 \x01(\tR\x05actor\x12\x1b\n" +
 	"\tqueued_ms\x18o \x01(\rR\bqueuedMs\x12&\n" +
 	"\x0fmax_value_bytes\x189 \x01(\rR\rmaxValueBytesB\x11\n" +
-	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xa3\r\n" +
+	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xdc\r\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -1135,7 +1145,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\x10request_delay_ms\x18x \x01(\rR\x0erequestDelayMs\x12%\n" +
 	"\x0eroute_revision\x18y \x01(\x04R\rrouteRevision\x121\n" +
 	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\x126\n" +
-	"\x17failed_operation_number\x18% \x01(\rR\x15failedOperationNumber\x12\x16\n" +
+	"\x17failed_operation_number\x18% \x01(\rR\x15failedOperationNumber\x127\n" +
+	"\x18may_repeat_applied_write\x18& \x01(\bR\x15mayRepeatAppliedWrite\x12\x16\n" +
 	"\x06window\x18n \x01(\rR\x06window\x12*\n" +
 	"\x10needs_connection\x18\x82\x01 \x01(\bR\x0fneedsConnection\x12 \n" +
 	"\vsession_key\x18\x96\x01 \x01(\fR\n" +

@@ -151,6 +151,7 @@ func (m *Response) CloneVT() *Response {
 	r.RouteRevision = m.RouteRevision
 	r.IsSeenVersionStale = m.IsSeenVersionStale
 	r.FailedOperationNumber = m.FailedOperationNumber
+	r.MayRepeatAppliedWrite = m.MayRepeatAppliedWrite
 	r.Window = m.Window
 	r.NeedsConnection = m.NeedsConnection
 	r.SessionToken = m.SessionToken
@@ -556,6 +557,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.FailedOperationNumber != that.FailedOperationNumber {
+		return false
+	}
+	if this.MayRepeatAppliedWrite != that.MayRepeatAppliedWrite {
 		return false
 	}
 	if this.OmittedValueBytes != that.OmittedValueBytes {
@@ -1275,6 +1279,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
+	if m.MayRepeatAppliedWrite {
+		i--
+		if m.MayRepeatAppliedWrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.FailedOperationNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedOperationNumber))
 		i--
@@ -1825,6 +1841,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.FailedOperationNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedOperationNumber))
+	}
+	if m.MayRepeatAppliedWrite {
+		n += 3
 	}
 	if m.OmittedValueBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedValueBytes))
@@ -3947,6 +3966,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeatAppliedWrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayRepeatAppliedWrite = bool(v != 0)
 		case 57:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmittedValueBytes", wireType)
@@ -6377,6 +6416,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeatAppliedWrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayRepeatAppliedWrite = bool(v != 0)
 		case 57:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmittedValueBytes", wireType)

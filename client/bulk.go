@@ -111,7 +111,7 @@ func (c *Client) removeListed(ctx context.Context, lister *Lister, remove func(R
 			for index, record := range page[:len(operations)] {
 				operations[index] = remove(record)
 			}
-			page, err = page[len(operations):], result.addOutcomes(c.Batch(ctx, operations...))
+			page, err = page[len(operations):], result.addOutcomes(c.runBatch(ctx, true, operations))
 		}
 		if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
 			err = &UnknownError{Cause: unknown.Cause} // The WriteID of one key would not resolve the call.

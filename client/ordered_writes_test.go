@@ -79,3 +79,14 @@ func TestWriteInAnEndedSessionOnlyRepeatsItsOutcome(t *testing.T) {
 	expectError(t, getError(store.Commit(ctx, transaction, client.WithIdempotencyKey("transaction"))), client.ErrLeaseLost)
 	expectEqual(t, "version of the key", expectSuccess(store.Get(ctx, "k"))(t).Version, live.Version)
 }
+
+func TestOrderedBulkRemovalOfAnExitedProcessFollowsNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := epochkvtest.Start(t), t.Context()
+	expectSuccess(cluster.Client.Put(ctx, "{t}delayed", nil))(t)
+	_, deliver := delayWrite(t, cluster, client.Config{OrdersWrites: true}, func(ctx context.Context, writer *client.Client) error {
+		return getError(writer.DeletePrefix(ctx, "{t}", client.BulkOptions{}))
+	})
+	expectError(t, getError(cluster.Client.Put(ctx, "{t}delayed", nil, client.IfAbsent())), client.ErrConditionFailed)
+	expectEqual(t, "status of the delayed removal", deliver().GetStatus(), api.Status_STATUS_NEVER_APPLIED)
+}

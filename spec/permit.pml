@@ -19,20 +19,24 @@
 #define PUT 1
 #define DELETE 2
 #define CREATE 3
+/* A removal that can end a lease. Unlike the others, it must not follow a later plain renewal of its caller. */
+#define RELEASE 4
 /* An unordered DELETE, as from the Go client. It is delivered at once, and has no entry if the key is absent. */
-#define NATIVE_DELETE 4
+#define NATIVE_DELETE 5
 
 #define Raise(variable, value) variable = ((value) > variable -> (value) : variable)
 
 /* Replicated state. keyVersion is 0 if the key is absent. outcome[w] is the version of the stored outcome of write w, or 0. */
 byte version = 1, keyVersion, retentionFloor, outcome[WRITE_COUNT];
 /* The owner's state. Only plain renewals lie between runFirst and runLast. */
-byte markFloor = 1, mark, runFirst, runLast;
+byte markFloor = 1, mark, renewalMark, runFirst, runLast;
 /* The caller's state. permit is the newest version that it has received. */
 byte permit = 1, begunCount, kind[WRITE_COUNT], seen[WRITE_COUNT];
 /* History. lastAnswered is 1 plus the latest write that has applied, found no key, or failed its condition. */
 bool isApplied[WRITE_COUNT], isRejected[WRITE_COUNT];
 byte lastAnswered, faultCount, renewalCount;
+/* The writes below this index have begun before the last plain renewal. */
+byte renewedAfter;
 
 inline MarkNoOp() {
 #ifdef MUTANT_NO_MARK_OF_NO_OP
@@ -53,9 +57,13 @@ inline RemoveKey() {
 
 inline Deliver(w) {
 	last = (keyVersion == runLast -> runFirst : keyVersion);
+#ifndef MUTANT_RELEASE_IGNORES_RENEWALS
+	last = (kind[w] == RELEASE -> keyVersion : last);
+#endif
+	Raise(last, (kind[w] == RELEASE -> renewalMark : 0));
 	Raise(last, mark);
 	Raise(last, markFloor);
-	fails = (kind[w] == CREATE && keyVersion != 0 || kind[w] == DELETE && keyVersion == 0);
+	fails = (kind[w] == CREATE && keyVersion != 0 || (kind[w] == DELETE || kind[w] == RELEASE) && keyVersion == 0);
 	if
 	:: outcome[w] != 0 -> skip
 #ifndef MUTANT_NO_RETENTION_FLOOR
@@ -72,7 +80,7 @@ inline Deliver(w) {
 			assert(!isApplied[w]); /* The answer is "not applied". */
 			isRejected[w] = true;
 			if
-			:: keyVersion != runLast && keyVersion > seen[w] -> runFirst = keyVersion; runLast = keyVersion
+			:: kind[w] != RELEASE && keyVersion != runLast && keyVersion > seen[w] -> runFirst = keyVersion; runLast = keyVersion
 			:: else
 			fi;
 			if
@@ -82,12 +90,13 @@ inline Deliver(w) {
 			assert(last <= version) /* The rejection's permit is valid. */
 		:: else ->
 			assert(!isApplied[w] && !isRejected[w] && lastAnswered <= w);
+			assert(kind[w] != RELEASE || renewedAfter <= w);
 #ifdef WITNESS_APPLIES_AFTER_RENEWAL
 			assert(keyVersion <= seen[w]);
 #endif
 			isApplied[w] = true;
 			if
-			:: kind[w] == DELETE -> RemoveKey()
+			:: kind[w] == DELETE || kind[w] == RELEASE -> RemoveKey()
 			:: else -> keyVersion = version + 1
 			fi;
 			version++;
@@ -107,6 +116,7 @@ inline ChangeOwner() {
 	markFloor = version;
 #endif
 	mark = 0;
+	renewalMark = 0;
 	runFirst = 0;
 	runLast = 0
 }
@@ -138,6 +148,7 @@ active proctype Run() {
 	}
 	:: atomic { keyVersion != 0 && renewalCount < MAX_RENEWALS ->
 		renewalCount++;
+		renewedAfter = begunCount;
 		version++;
 #ifdef MUTANT_RENEWAL_EXTENDS_ANY_RUN
 		runLast = (runLast != 0 -> version : 0);
@@ -145,6 +156,15 @@ active proctype Run() {
 		runLast = (runLast == keyVersion -> version : runLast);
 #endif
 		keyVersion = version
+	}
+	:: atomic { keyVersion != 0 && renewalCount < MAX_RENEWALS ->
+		/* The repetition of a renewal restarts the TTL, and keeps the version. */
+		renewalCount++;
+		renewedAfter = begunCount;
+		version++;
+#ifndef MUTANT_NO_MARK_OF_REPEATED_RENEWAL
+		renewalMark = version
+#endif
 	}
 	:: atomic { faultCount < MAX_FAULTS ->
 		faultCount++;
@@ -161,11 +181,13 @@ active proctype Run() {
 		:: select(w : 0 .. WRITE_COUNT - 1);
 			Raise(retentionFloor, outcome[w]);
 			outcome[w] = 0
-		:: mark != 0 ->
+		:: mark != 0 || renewalMark != 0 ->
 #ifndef MUTANT_EXPIRED_MARK_RAISES_NO_FLOOR
 			Raise(markFloor, mark);
+			Raise(markFloor, renewalMark);
 #endif
 			mark = 0;
+			renewalMark = 0;
 			runFirst = 0;
 			runLast = 0
 		:: version++; keyVersion = version

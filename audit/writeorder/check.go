@@ -74,9 +74,7 @@ func (e *episode) findViolation(events []client.Event) string {
 	}
 	for index, effects := range [][]uint64{first, second} {
 		w, result := e.writes[index], e.outcomes[index]
-		// docs/known-issues.md has this case: the answer to the second copy is a false condition.
-		isRepeatedSwap := index == 0 && e.callerName == "grpc" && e.fault == duplicate && w.Kind == "swap" && w.IdempotencyKey == ""
-		if !hasTwoRemovals && !isRepeatedSwap && (result == failed || result == rejected) && len(effects) > 0 {
+		if !hasTwoRemovals && (result == failed || result == rejected) && len(effects) > 0 {
 			return "failed-write-applied"
 		}
 		if result == applied && !w.isRemoval() && w.Kind != "reset-fence" && len(effects) == 0 {

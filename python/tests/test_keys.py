@@ -75,3 +75,8 @@ def test_mutual_tls(tmp_path, key):
 @pytest.mark.parametrize("name", ["py.typed", "api/service.proto", "api/protocol.proto"])
 def test_package_includes_file(name):
     assert importlib.resources.files(epochkv).joinpath(name).is_file()
+
+
+def test_transaction_rejects_a_release_without_a_token(key):
+    with pytest.raises(epochkv.InvalidError):
+        epochkv.Transaction().release(key, None)

@@ -69,7 +69,7 @@ func (e *Engine) countCall(call *Call, change int) {
 
 func (e *Engine) assignRequestID(request *api.Request) {
 	e.lastSequence++
-	request.ClientId, request.Sequence = e.clientID, e.lastSequence
+	request.ClientId, request.Sequence = e.clientID, e.lastSequence|request.Sequence&api.AnonymousSequenceBit
 }
 
 // Cancel ends call with cause, or with an UnknownError if it is a write that may apply. It ignores an ended call.

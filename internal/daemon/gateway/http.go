@@ -128,7 +128,7 @@ func (g *Gateway) serveAPI(ctx context.Context, writer http.ResponseWriter, requ
 	if err = cmp.Or(err, getSender(ctx).applyOrderHeaders(methodName, request.Header.Values)); err != nil {
 		return err
 	}
-	getSender(ctx).httpMethod = request.Method
+	getSender(ctx).httpMethod, getSender(ctx).mayBeProxyRetry = request.Method, mayBeProxyRetry(request)
 	call := &httpCall{
 		gateway: g, pool: pool, writer: writer, request: request.WithContext(ctx), query: query, releaseBody: func() {},
 	}

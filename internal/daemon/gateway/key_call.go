@@ -106,6 +106,11 @@ func (c *keyCall) convertFailure(response *api.Response, err error) *failure {
 	if err == nil && c.missingProof == "" {
 		return nil
 	}
+	if c.mayRepeatAppliedWrite(response) {
+		result := toFailure(errPossibleRepetition)
+		result.isOutcomeExpired = true
+		return result
+	}
 	permitText := c.issuePermit(response)
 	result := toFailure(c.explainOrderFailure(response, err, permitText))
 	result.retryAfter, result.message.Permit = toDuration(response.GetRetryAfterMs()), permitText

@@ -6,9 +6,7 @@ import (
 	"testing"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
@@ -48,18 +46,5 @@ func TestDelayedWriteOfTheEarlierPythonPackageDoesNotOverwriteALaterOne(t *testi
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "epochkv-cluster-id", clusterID, "epochkv-seen-version", fmt.Sprint(seen.SeenVersion))
 	if _, err := python.store.Put(ctx, &api.PutRequest{Key: "a", Value: []byte("earlier"), IdempotencyKey: new("first")}); err == nil {
 		issue.Errorf("the delayed write has applied, expected a rejection")
-	}
-}
-
-func TestConditionalWriteThatAProxyRepeatsReportsNoFalseCondition(t *testing.T) {
-	issue := xfail.Mark(t)
-	cluster, e := startDefaultCluster(t)
-	written, err := cluster.Client.Put(t.Context(), "a", nil)
-	check(t, err)
-	request := &api.PutRequest{Key: "a", Value: []byte("swapped"), IfVersion: &written.Version}
-	_, err = e.store.Put(t.Context(), request) // The proxy loses this response.
-	check(t, err)
-	if _, err := e.store.Put(t.Context(), request); status.Code(err) == codes.FailedPrecondition {
-		issue.Errorf("the write has applied, and its repetition has failed with %v", err)
 	}
 }

@@ -21,7 +21,27 @@ var (
 
 	errUnkeyedRetry = fmt.Errorf("%w: gRPC has retried a write that has no permit or idempotency_key, and an earlier attempt may have "+
 		"applied: set either, or remove the method from the retry policy", client.ErrUnknown)
+	errPossibleRepetition = fmt.Errorf("%w: this call has applied nothing, but it may be a proxy's repetition of an equal write that has "+
+		"applied: give each write a permit or an idempotency key to get a definite answer", client.ErrUnknown)
 )
+
+// markAnonymousWrite makes the owner look for an applied write that the call may repeat, unless the call has an identity,
+// or its sender or node accepts the effects of repetitions. A repeated renewal without a condition succeeds again, and
+// a repeated Lock waits.
+func (c *keyCall) markAnonymousWrite() {
+	request := c.request
+	canFail := request.IfVersion != 0 || request.CanUndoWrite() && request.Operation != api.Operation_OPERATION_LOCK_ENQUEUE
+	if canFail && len(request.IdempotencyKey) == 0 && !c.sender.isUnordered && !c.sender.gateway.config.AllowsUnorderedWrites {
+		request.Sequence = api.AnonymousSequenceBit
+	}
+}
+
+// mayRepeatAppliedWrite reports whether the failure in response may belong to a write that has applied. A proxy repeats
+// a DELETE by default, and its timeout can outlast the owner's outcomes.
+func (c *keyCall) mayRepeatAppliedWrite(response *api.Response) bool {
+	isAnonymous := c.request.Sequence&api.AnonymousSequenceBit != 0
+	return response.GetMayRepeatAppliedWrite() || isAnonymous && c.sender.mayBeProxyRetry && response.GetStatus() == api.Status_STATUS_LEASE_LOST
+}
 
 // showsProxy reports whether request has a sign of a proxy. nginx adds no header by default, but speaks HTTP/1.0.
 func showsProxy(request *http.Request) bool {

@@ -2,6 +2,9 @@ package gateway_test
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,4 +70,48 @@ func TestCallerCanExcludeAWriteThatAProxyDelays(t *testing.T) {
 		_, _ = e.store.Put(t.Context(), delayed) // Nobody waits for its result.
 		e.expect(200, "later", "GET", "/v1/kv/a", "")
 	}
+}
+
+func TestConditionalWriteThatAProxyRepeatsReportsNoFalseCondition(t *testing.T) {
+	cluster, e := startDefaultCluster(t)
+	written, err := cluster.Client.Put(t.Context(), "a", nil)
+	check(t, err)
+	request := &api.PutRequest{Key: "a", Value: []byte("swapped"), IfVersion: &written.Version}
+	_, err = e.store.Put(t.Context(), request) // The proxy loses this response.
+	check(t, err)
+	e.putValue("a", "later")
+	owner := cluster.GetOwner("a")
+	cluster.KillNode(owner)
+	survivors := slices.DeleteFunc(cluster.ListNodes(), func(name string) bool { return name == owner })
+	e = newEndpoint(t, cluster.GetHTTPAddress(survivors[0]))
+
+	_, err = e.store.Put(t.Context(), request)
+	expectFailure(t, err, codes.DeadlineExceeded, api.Failure_OUTCOME_UNKNOWN)
+	_, err = e.store.Put(t.Context(), &api.PutRequest{Key: "a", Value: []byte("other"), IfVersion: &written.Version})
+	expectFailure(t, err, codes.FailedPrecondition, api.Failure_CONDITION_FAILED)
+	request.Permit = e.getPermit("a")
+	_, err = e.store.Put(t.Context(), request)
+	expectFailure(t, err, codes.FailedPrecondition, api.Failure_CONDITION_FAILED)
+}
+
+func TestNoRepeatedWriteWithoutAnIdentityReportsAFailure(t *testing.T) {
+	_, e := startDefaultCluster(t)
+	for index, write := range [][3]string{
+		{"POST", "/v1/lease/acquire", `{"key": "KEY/free"}`},
+		{"POST", "/v1/lease/acquire", `{"key": "KEY/free", "permits": 1}`},
+		{"POST", "/v1/lease/renew", `{"key": "KEY", "token": TOKEN, "if_version": TOKEN}`},
+		{"POST", "/v1/lease/release", `{"key": "KEY", "token": TOKEN}`},
+		{"POST", "/v1/lease/transfer", `{"key": "KEY", "token": TOKEN, "successor": "next"}`},
+		{"POST", "/v1/lease/revoke", `{"key": "KEY", "token": TOKEN}`},
+		{"POST", "/v1/txn", `{"operations": [{"acquire": {"key": "KEY/free", "holder": "h"}}]}`},
+		{"POST", "/v1/txn", `{"conditions": [{"key": "KEY", "token": TOKEN}], "operations": [{"delete": {"key": "KEY"}}]}`},
+		{"DELETE", "/v1/kv/KEY?token=TOKEN", ""},
+	} {
+		key := fmt.Sprint("lease", index)
+		fill := strings.NewReplacer("KEY", key, "TOKEN", fmt.Sprint(e.acquireLease(&api.AcquireLeaseRequest{Key: key}))).Replace
+		e.expect(200, "", write[0], fill(write[1]), fill(write[2]))
+		e.expect(504, "may be a proxy's repetition", write[0], fill(write[1]), fill(write[2]))
+	}
+	e.expect(412, "LEASE_LOST", "DELETE", "/v1/kv/absent?token=1", "")
+	e.expect(504, "may be a proxy's repetition", "DELETE", "/v1/kv/absent?token=1", "", "Via", "1.1 proxy")
 }

@@ -28,6 +28,8 @@ type senderContext struct {
 	mayRepeatLostOutcome bool
 	// httpMethod is empty for gRPC.
 	httpMethod string
+	// mayBeProxyRetry is the result of that function.
+	mayBeProxyRetry bool
 	// seenVersion is the call's seenVersionHeader, or 0.
 	seenVersion uint64
 	// isUnordered is the call's unorderedHeader.

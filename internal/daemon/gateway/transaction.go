@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
@@ -26,7 +25,7 @@ func (s *service) Commit(ctx context.Context, request *api.CommitRequest) (*api.
 	}
 	response, err := s.backend.TryDo(ctx, call.request)
 	if result := call.convertFailure(response, err); result != nil {
-		if errors.Is(err, client.ErrConditionFailed) && response.GetFailedOperationNumber() == 0 {
+		if result.message.Reason == api.Failure_CONDITION_FAILED && response.GetFailedOperationNumber() == 0 {
 			result.message.FailedCondition = new(response.GetFailedCondition())
 		}
 		return nil, result

@@ -112,6 +112,9 @@ func (c *keyCall) applyProof(permitText string) error {
 	}
 	// Any other write is ordered if it has a permit, once all owners can check that.
 	offersProof := !needsProof && request.SeenVersion != 0 && request.CanUndoWrite() && !sender.gateway.cluster.isBeforeVersion5()
+	if !needsProof {
+		c.markAnonymousWrite()
+	}
 	if !needsProof && !offersProof || sender.waiveOrder(permitText != "") {
 		return nil
 	}

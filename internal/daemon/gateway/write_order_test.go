@@ -11,6 +11,7 @@ import (
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func (e endpoint) acquireLease(request *api.AcquireLeaseRequest) (token uint64) {
@@ -119,5 +120,17 @@ func TestRevocationWithAPermitAppliesOnceBesideANodeThatHasNotRegistered(t *test
 		})
 		expectedBody = node.expect(200, expectedBody, "POST", "/v1/lease/revoke", `{"key": "job", "immediate": true}`, permitHeader, permit).body
 		e.acquireLease(&api.AcquireLeaseRequest{Key: "job", IdempotencyKey: new("next")})
+	}
+}
+
+func TestLateBulkRemovalFollowsNoWriteThatChangedNothing(t *testing.T) {
+	issue := xfail.Mark(t)
+	_, e := startDefaultCluster(t)
+	e.putValue("jobs/7", "")
+	permit, err := e.store.GetPermit(t.Context(), &api.PermitRequest{Key: "jobs/", Prefix: true})
+	check(t, err)
+	e.expect(412, "", "PUT", "/v1/kv/jobs/7", "", "If-None-Match", "*", permitHeader, e.getPermit("jobs/7"))
+	if removal, _ := e.store.DeletePrefix(t.Context(), &api.DeletePrefixRequest{Prefix: "jobs/", Permit: permit.Permit}); removal.GetRemovedCount() != 0 {
+		issue.Errorf("the late removal has deleted a key that its caller's later write had found")
 	}
 }

@@ -22,7 +22,8 @@ const (
 	effectWrite effectKind = iota + 1
 	// effectWriteKeepingValue is effectWrite for a record whose value is that of the record it replaces.
 	effectWriteKeepingValue
-	// effectOutcome stores the outcome of the request that caused the entry.
+	// effectOutcome stores the outcome of the request that caused the entry. From ids.ClusterVersion5 on, each version
+	// of the entry can have one.
 	effectOutcome
 	// effectEviction drops the outcomes up to a version, which becomes the eviction point.
 	effectEviction
@@ -96,7 +97,7 @@ func decodeEntry(effects []effect, entry []byte, version ids.Version) ([]effect,
 		case decoded.kind == effectOutcome && hasOutcome:
 			err = errors.New("second outcome")
 		case decoded.kind == effectNextVersion:
-			version++
+			version, hasOutcome = version+1, false
 		}
 		if err != nil {
 			return effects, fmt.Errorf("effect %d of kind %d: %w", len(effects)-1, decoded.kind, err)

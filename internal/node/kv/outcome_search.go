@@ -22,6 +22,24 @@ func (t *outcomeTable) find(identity [2]uint64, after, through ids.Version) (out
 	return t.scan(identity, after, min(through, t.indexedAfter))
 }
 
+// findLatest returns the highest version, above after, of an outcome with identity, or 0. It looks no further than through,
+// except in the index.
+func (t *outcomeTable) findLatest(identity [2]uint64, after, through ids.Version) ids.Version {
+	if start, end := t.getIndexRange(after, through); end-start <= scansPerIndexing {
+		found, _ := t.scan(identity, after, through)
+		return found.version
+	}
+	defer t.extendIndex(after, through)
+	if found, isFound := t.scan(identity, max(after, t.indexedThrough), through); isFound {
+		return found.version
+	}
+	if version := t.indexed[identity]; version > after {
+		return version
+	}
+	found, _ := t.scan(identity, after, min(through, t.indexedAfter))
+	return found.version
+}
+
 // getIndexRange returns the queue indexes of the outcomes above after and up to through. It is empty unless start < end.
 func (t *outcomeTable) getIndexRange(after, through ids.Version) (start, end int) {
 	if through <= after {

@@ -43,7 +43,7 @@ const (
 	outcomeFlagsMask = 0xff
 )
 
-// outcome is the result of one write. An entry has at most one, so its version identifies it.
+// outcome is the result of one write. A version has at most one, and so identifies it.
 type outcome struct {
 	// tag is a 56-bit hash of the request ID, and one byte of status and flags.
 	tag         uint64
@@ -136,7 +136,8 @@ func (t *outcomeTable) addToIndex(added outcome) {
 	if t.indexed == nil {
 		t.indexed = make(map[[2]uint64]ids.Version)
 	}
-	t.indexed[added.getIdentity()] = added.version
+	identity := added.getIdentity()
+	t.indexed[identity] = max(t.indexed[identity], added.version) // Anonymous writes can have the same content.
 }
 
 // markAge records that the outcomes up to version were stored by now.

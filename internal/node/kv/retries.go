@@ -55,6 +55,10 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 	if response.Status == api.Status_STATUS_OVERLOADED {
 		return
 	}
+	isAnonymous := request.Sequence&api.AnonymousSequenceBit != 0 && request.Operation != api.Operation_OPERATION_RESOLVE && e.clusterVersion >= ids.ClusterVersion5
+	if isAnonymous && response.Status != api.Status_STATUS_OK {
+		response.MayRepeatAppliedWrite = e.mayRepeatAppliedWrite(request, getContentOutcome(request, result.routingHash), response)
+	}
 	if len(e.entry) > 0 || !isFirstAttempt || response.Status == api.Status_STATUS_OK {
 		// Only the ticket tells a removed waiter from a released grant, and a claim's token is not its version.
 		if request.Operation == api.Operation_OPERATION_LOCK_CANCEL && response.Ticket != 0 ||
@@ -65,6 +69,9 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 			result.tag |= outcomeHasDetail
 		}
 		e.writeOutcome(result, response)
+	}
+	if isAnonymous && response.Status == api.Status_STATUS_OK {
+		e.writeContentOutcome(getContentOutcome(request, result.routingHash))
 	}
 }
 

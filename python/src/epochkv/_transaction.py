@@ -74,12 +74,12 @@ class Transaction:
 
     def release(self, key: str, token: int) -> Self:
         """Ends the lease with token, or else the transaction fails with LeaseLostError. Its handle ends either way."""
-        reject_empty(token=token)
+        reject_empty(token=token or 0)
         return self._add_operation(protocol.OPERATION_DELETE, key, token=token)
 
     def transfer(self, key: str, token: int, successor: str) -> Self:
         """Like release, but passes the lease to the holder named successor."""
-        reject_empty(token=token, successor=successor)
+        reject_empty(token=token or 0, successor=successor)
         return self._add_operation(protocol.OPERATION_LEASE_TRANSFER, key, token=token, holder=encode_key(successor))
 
     def _add_operation(

@@ -1,0 +1,62 @@
+package kv
+
+import (
+	"slices"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+)
+
+// A proxy can repeat an HTTP or gRPC write that has no identity, and each copy then has its own request ID. So the success
+// of such an anonymous write stores a second outcome, whose identity is its content, at the next version. A failure that
+// finds one may be the repetition of that write, or another caller's equal write. See journal/repeated-writes.md.
+
+// getContentOutcome returns that second outcome of request, without its version.
+func getContentOutcome(request *api.Request, routingHash uint64) outcome {
+	return outcome{tag: hashRequestID(&api.Request{Scope: request.Scope, ClientId: getFingerprint(request)}), routingHash: routingHash}
+}
+
+// writeContentOutcome follows the writeOutcome of an anonymous write that has applied. It needs ids.ClusterVersion5.
+func (e *Evaluator) writeContentOutcome(content outcome) {
+	e.advanceVersion()
+	e.writeOutcome(content, &api.Response{})
+}
+
+// mayRepeatAppliedWrite reports whether a write with the content of request has applied, and can have caused its failure.
+func (e *Evaluator) mayRepeatAppliedWrite(request *api.Request, content outcome, failure *api.Response) bool {
+	// Each acquisition of one holder has the same content, so only that of a lease that still lasts counts.
+	isAcquisition := isOnlyAcquisition(request)
+	after, through := ids.Version(max(request.IfVersion, request.Token)), e.tailVersion
+	for _, condition := range request.Transaction.GetConditions() {
+		after = max(after, ids.Version(max(condition.Version, condition.Token)))
+	}
+	switch {
+	case !isAcquisition || failure.HolderCount != 0 && request.PermitCount != 0:
+	case failure.Token == 0:
+		return false
+	case request.Operation == api.Operation_OPERATION_LEASE_CLAIM:
+		after = ids.Version(failure.Token)
+	default:
+		after, through = ids.Version(failure.Token), ids.Version(failure.Token+1)
+	}
+	version := e.pendingOutcomes.findLatest(content.getIdentity(), after, through)
+	if version == 0 {
+		version = e.store.outcomes.findLatest(content.getIdentity(), after, through)
+	}
+	if version == 0 || request.PermitCount == 0 {
+		return version != 0
+	}
+	var holder tailRecord
+	e.lookUpLease(request.Key, uint64(version-1), &holder)
+	return holder.isHolder()
+}
+
+// isOnlyAcquisition reports whether request has no other effect than new leases.
+func isOnlyAcquisition(request *api.Request) bool {
+	if request.Operation != api.Operation_OPERATION_TRANSACTION {
+		return request.Operation == api.Operation_OPERATION_LEASE_ACQUIRE || request.Operation == api.Operation_OPERATION_LEASE_CLAIM
+	}
+	return !slices.ContainsFunc(request.Transaction.Operations, func(operation *api.TransactionOperation) bool {
+		return !operation.IsAcquisition() && operation.Operation != api.Operation_OPERATION_GET
+	})
+}
