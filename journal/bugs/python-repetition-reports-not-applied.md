@@ -1,26 +1,21 @@
-# Python reported a repeated write as not applied
+# Python reported a repeated transaction as not applied
 
 ## Found by
 
-An independent test of repeated and late writes, by a model.
+An independent test, by a model.
 
 ## Symptom
 
-A put with the caller's idempotency key applied and ended as unknown. Its repetition could not connect, and raised `NotAppliedError`.
+An outage hid the answer of a `commit` and ended its session. The repetition with the same `idempotency_key` raised `LeaseLostError`, although the transaction had applied. A closed client raised `ClosedError` likewise.
 
 ## Cause
 
-Each call started as not in doubt.
+Both checks preceded the code that widens the errors of a write with an idempotency key.
 
 ## Fix
 
-With the caller's key, every failure but the owner's outcome or an invalid request is `OutcomeUnknownError`. An answer that the client
-discards for its cluster ID also leaves the write in doubt.
+The session is checked when the write is sent, and no longer when a transaction is built. If it has ended, [the key is resolved](write-in-ended-session.md). A closed client raises `OutcomeUnknownError`.
 
 ## Test
 
-`test_rejected_repetition_is_unknown`
-
-## Cost
-
-A first call with such a key that was never sent is unknown too.
+`test_write_in_an_ended_session_only_repeats_its_outcome` and `test_repetition_on_a_closed_client_is_unknown`
