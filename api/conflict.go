@@ -21,7 +21,8 @@ const (
 // getUndoneState returns the parts that a late operation can undo. token and hasValue are its arguments.
 func getUndoneState(operation Operation, token uint64, hasValue bool) keyState {
 	switch operation {
-	case Operation_OPERATION_PUT, Operation_OPERATION_FENCE_RESET, Operation_OPERATION_LEASE_ACQUIRE, Operation_OPERATION_LOCK_ENQUEUE:
+	case Operation_OPERATION_PUT, Operation_OPERATION_FENCE_RESET, Operation_OPERATION_LEASE_ACQUIRE, Operation_OPERATION_LOCK_ENQUEUE,
+		Operation_OPERATION_NAMESPACE_WRITE:
 		return stateValue
 	case Operation_OPERATION_LEASE_RENEW:
 		if hasValue {

@@ -76,7 +76,7 @@ func newImportCommand(g *globals) *cobra.Command {
 		if len(records) > 0 && !hasValue && !*allowsEmptyValues {
 			return errors.New("every value is empty: run etcdctl without --keys-only, or pass --allow-empty-values")
 		}
-		store, err := g.newClient()
+		store, err := g.newOrderedClient()
 		if err != nil {
 			return err
 		}

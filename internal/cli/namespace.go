@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/daemon"
 	"github.com/epochkv/epochkv/internal/ids"
@@ -113,6 +114,17 @@ func newNamespaceDeleteCommand(g *globals) *cobra.Command {
 	}
 }
 
+// orderingRequester applies client.Config.OrdersWrites to the requests of a namespace, which Do would leave unordered.
+type orderingRequester struct {
+	*client.Client
+	ordersWrites bool
+}
+
+func (r orderingRequester) Do(ctx context.Context, request *api.Request) (*api.Response, error) {
+	request.IsOrdered = r.ordersWrites && request.CanUndoWrite()
+	return r.Client.Do(ctx, request)
+}
+
 // withNamespace adapts write to the RunE of a command whose argument is a namespace, and prints the head in its result.
 func (g *globals) withNamespace(write func(context.Context, *cobra.Command, *namespace.Handle) (*namespace.Result, error),
 ) func(*cobra.Command, []string) error {
@@ -122,7 +134,7 @@ func (g *globals) withNamespace(write func(context.Context, *cobra.Command, *nam
 		}
 		ctx, cancel := g.withTimeout(command)
 		defer cancel()
-		result, err := write(ctx, command, namespace.NewHandle(store, name))
+		result, err := write(ctx, command, namespace.NewHandle(orderingRequester{store, !g.isUnordered}, name))
 		switch namespace.GetFailure(err) {
 		case wire.NamespaceFailure_NAMESPACE_FAILURE_NO_NAMESPACE:
 			return withExitStatus(exitNotFound, err)

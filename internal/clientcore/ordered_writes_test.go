@@ -74,3 +74,10 @@ func TestOwnerOfRelease040OrdersWhatItCan(t *testing.T) {
 		expectEqual(t, "has an idempotency key", len(second.IdempotencyKey) > 0, isOrderable)
 	}
 }
+
+func TestOrderedWriteStartsInTheSuccessorOfAPinnedCluster(t *testing.T) {
+	h, put := newHarness(t, 1, Config{GetClusterID: pinTo(testClusterID)}), newPut("k")
+	h.RestoreCluster()
+	put.IsOrdered = true
+	expectEqual(t, "cluster ID", h.do(put).Response.GetClusterId(), h.ClusterID)
+}

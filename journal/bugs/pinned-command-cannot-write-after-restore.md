@@ -18,4 +18,4 @@ An ordered write now has [only its request ID](../conflicting-writes.md).
 
 ## Test
 
-`TestOrderedWriteFollowsARestoreOfAPinnedCluster`
+`TestEveryCommandOrdersItsWrites` requires that they have no idempotency key, and `TestOrderedWriteStartsInTheSuccessorOfAPinnedCluster` covers the rest.

@@ -2,13 +2,14 @@ package kv
 
 import (
 	"fmt"
-	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/node/kv/mvcc"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
@@ -23,8 +24,8 @@ const (
 	generationDuration  = api.IdempotencyGracePeriod
 	// markBytes estimates the memory of a mark or a renewalRun in its map.
 	markBytes = 40
-	// maxMarkedPrefixBytes bounds the lookups for one key. The mark of a longer prefix covers more keys than it needs to.
-	maxMarkedPrefixBytes = 63
+	// maxPrefixLengthCount bounds the lookups for one key. A generation also ends with that many lengths of marked prefixes.
+	maxPrefixLengthCount = 64
 )
 
 // markKind separates the marks of one key.
@@ -39,6 +40,8 @@ const (
 	markPrefixWrite
 	// markRenewal is a renewal that has kept the lease's version.
 	markRenewal
+	// markNamespace is the creation, the update, the deletion or the restore of a namespace, whatever its result.
+	markNamespace
 )
 
 // hashMark returns the index of a mark. A collision can only cause a rejection.
@@ -47,8 +50,8 @@ func hashMark(kind markKind, name []byte) uint64 { return xxh3.HashSeed(name, ui
 type markGeneration struct {
 	versions    map[uint64]ids.Version
 	lastVersion ids.Version
-	// prefixLengths has bit n set if versions has a markPrefixWrite of n bytes.
-	prefixLengths uint64
+	// prefixLengths holds the distinct lengths of the markPrefixWrite in versions.
+	prefixLengths []int
 }
 
 // renewalRun tells that a lease has had only plain renewals between two of its versions. A write that cannot undo them
@@ -82,9 +85,11 @@ func (t *markTable) getVersion(kind markKind, name []byte) ids.Version {
 // getWriteVersion is getVersion for markWrite, with the marks of the prefixes of name.
 func (t *markTable) getWriteVersion(name []byte) ids.Version {
 	version := t.getVersion(markWrite, name)
-	for lengths := t.current.prefixLengths | t.previous.prefixLengths; lengths != 0; lengths &= lengths - 1 {
-		if length := bits.TrailingZeros64(lengths); length <= len(name) {
-			version = max(version, t.getVersion(markPrefixWrite, name[:length]))
+	for _, generation := range [...]*markGeneration{&t.previous, &t.current} {
+		for _, length := range generation.prefixLengths {
+			if length <= len(name) {
+				version = max(version, generation.versions[hashMark(markPrefixWrite, name[:length])])
+			}
 		}
 	}
 	return version
@@ -100,7 +105,7 @@ func (t *markTable) rotate(now time.Duration) {
 
 // makeRoom ends the current generation if it is full.
 func (t *markTable) makeRoom(now time.Duration) {
-	if len(t.current.versions)+len(t.renewalRuns) >= maxGenerationLength {
+	if len(t.current.versions)+len(t.renewalRuns) >= maxGenerationLength || len(t.current.prefixLengths) >= maxPrefixLengthCount {
 		t.rotate(now)
 	}
 }
@@ -124,9 +129,10 @@ func (e *Evaluator) addMark(kind markKind, name []byte) {
 
 // markPrefix evaluates MARK_PREFIX. Its entry has no effect, but gives the response a commit_version that the mark accepts.
 func (e *Evaluator) markPrefix(request *api.Request, _ *api.Response) {
-	prefix := request.Key[:min(len(request.Key), maxMarkedPrefixBytes)]
-	e.addMark(markPrefixWrite, prefix)
-	e.marks.current.prefixLengths |= 1 << len(prefix)
+	e.addMark(markPrefixWrite, request.Key)
+	if current := &e.marks.current; !slices.Contains(current.prefixLengths, len(request.Key)) {
+		current.prefixLengths = append(current.prefixLengths, len(request.Key))
+	}
 	e.advanceVersion()
 }
 
@@ -141,6 +147,10 @@ func (e *Evaluator) markExecutedWrite(request *api.Request, status api.Status, p
 		e.markTransaction(request.Transaction, hasFailed)
 	case request.Operation == api.Operation_OPERATION_FENCE_RESET:
 		e.addMark(markFenceReset, request.Key)
+	case request.Operation == api.Operation_OPERATION_NAMESPACE_WRITE:
+		if mvcc.IsLifecycleWrite(request.Value) {
+			e.addMark(markNamespace, request.Key)
+		}
 	case hasFailed:
 		e.addMark(markWrite, request.Key)
 	case len(e.marks.renewalRuns) > 0 && isPlainRenewal(request):
@@ -197,6 +207,8 @@ func (e *Evaluator) findLastConflict(request *api.Request) (lastVersion ids.Vers
 	switch request.Operation {
 	case api.Operation_OPERATION_FENCE_RESET:
 		return e.marks.getVersion(markFenceUse, request.Key)
+	case api.Operation_OPERATION_NAMESPACE_WRITE:
+		return e.marks.getVersion(markNamespace, request.Key)
 	case api.Operation_OPERATION_TRANSACTION:
 		for _, operation := range request.Transaction.Operations {
 			if operation.Operation != api.Operation_OPERATION_GET {

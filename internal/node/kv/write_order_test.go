@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/validation"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // orderAt returns a copy of request as an ordered write with seenVersion, and with an idempotency key of its own.
@@ -311,4 +313,31 @@ func (m *orderMachine) changeOwner() {
 
 func (m *orderMachine) passTime() {
 	m.advanceClock([]time.Duration{time.Second, generationDuration, api.IdempotencyRetention}[m.drawIndex(3)])
+}
+
+func TestMarkOfALongPrefixCoversOnlyItsKeys(t *testing.T) {
+	owner, root := newTestOwner(t), strings.Repeat("r", 1000)
+	owner.put("other", "")
+	own, neighbor := owner.order(newPut(root+"a/key")), owner.order(newPut(root+"b/key"))
+	for length := range maxPrefixLengthCount + 1 {
+		owner.call(&api.Request{Operation: api.Operation_OPERATION_MARK_PREFIX, Key: []byte(root + "a/" + strings.Repeat("x", length))}, statusOK)
+	}
+	owner.call(neighbor, statusOK)
+	owner.requireOvertaken(own)
+}
+
+func TestOnlyTheLifecycleOfANamespaceOvertakesItsOrderedWrite(t *testing.T) {
+	const operation = api.Operation_OPERATION_NAMESPACE_WRITE
+	settings := &wire.NamespaceSettings{QuotaBytes: 1 << 20}
+	for later, expected := range map[*wire.NamespaceWrite]api.Status{
+		{Creation: settings}: statusNeverApplied, {Update: settings}: statusNeverApplied, {IsDeletion: true}: statusNeverApplied,
+		{Restore: &wire.NamespaceRestore{Settings: settings}}: statusNeverApplied,
+		newPutWrite("key", "", 0):                             statusOK,
+	} {
+		owner := newNamespaceOwner(t)
+		deletion := owner.order(newNamespaceRequest(t, operation, &wire.NamespaceWrite{IsDeletion: true}))
+		deletion.IdempotencyKey, deletion.ClientId = nil, 9
+		owner.call(newNamespaceRequest(t, operation, later), statusOK)
+		owner.call(deletion, expected)
+	}
 }

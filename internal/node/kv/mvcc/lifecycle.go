@@ -1,8 +1,18 @@
 package mvcc
 
 import (
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/epochkv/epochkv/internal/wire"
 )
+
+// IsLifecycleWrite reports whether the encoded wire.NamespaceWrite creates, deletes, restores or updates its namespace.
+// A write has one field, so this decodes only that field's number.
+func IsLifecycleWrite(call []byte) bool {
+	const creationNumber, updateNumber = 5, 8
+	number, _, _ := protowire.ConsumeTag(call)
+	return creationNumber <= number && number <= updateNumber
+}
 
 func checkSettings(settings *wire.NamespaceSettings) *failure {
 	if settings.GetQuotaBytes() <= 0 || settings.RetainedRevisionCount < 0 {
