@@ -46,7 +46,7 @@ func TestEveryCommandOrdersItsWrites(t *testing.T) {
 	for _, line := range []string{
 		"put k v", "put k v --if-version 1", "delete k", "txn", "fence reset k", "import " + etcdOutputPath,
 		"lease acquire k --holder h", "lease release k --token 1", "lease transfer k --token 1 --to h", "lease claim k --holder h",
-		"lease revoke k --token 1", "namespace create n", "namespace delete n",
+		"namespace create n", "namespace delete n",
 	} {
 		if output := s.run(1, "put k v\n", strings.Fields(line)...); !strings.Contains(output, "the write is ordered") {
 			t.Errorf("%s: output %q, expected the denial of an ordered write without an idempotency key", line, output)

@@ -76,7 +76,7 @@ func TestOwnerOfRelease040OrdersWhatItCan(t *testing.T) {
 }
 
 func TestOrderedWriteStartsInTheSuccessorOfAPinnedCluster(t *testing.T) {
-	h, put := newHarness(t, 1, Config{GetClusterID: pinTo(testClusterID)}), newPut("k")
+	h, put := newHarness(t, 1, Config{GetClusterID: func() (uint64, error) { return testClusterID, nil }}), newPut("k")
 	h.RestoreCluster()
 	put.IsOrdered = true
 	expectEqual(t, "cluster ID", h.do(put).Response.GetClusterId(), h.ClusterID)

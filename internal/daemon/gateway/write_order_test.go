@@ -62,7 +62,7 @@ func TestLateWriteWithAPermitUndoesNoLaterRenewal(t *testing.T) {
 	for index, write := range [][3]string{
 		{"POST", "/v1/lease/release", `{"key": "KEY", "token": TOKEN}`},
 		{"POST", "/v1/lease/transfer", `{"key": "KEY", "token": TOKEN, "successor": "next"}`},
-		{"POST", "/v1/lease/revoke", `{"key": "KEY", "token": TOKEN}`},
+		{"POST", "/v1/lease/revoke", `{"key": "KEY", "token": TOKEN, "immediate": true}`},
 		{"POST", "/v1/txn", `{"operations": [{"release": {"key": "KEY", "token": TOKEN}}]}`},
 		{"DELETE", "/v1/kv/KEY?token=TOKEN", ""},
 	} {

@@ -222,7 +222,9 @@ func (e *Evaluator) findLastConflict(request *api.Request) (lastVersion ids.Vers
 		}
 		return lastVersion
 	default:
-		return e.findLastWrite(request.Key, request.Token, request.CanUndoRenewal(), seenVersion)
+		// A revocation that keeps the holder's deadline must not starve behind its renewals.
+		keepsDeadline := request.Operation == api.Operation_OPERATION_LEASE_REVOKE && !request.IsImmediate
+		return e.findLastWrite(request.Key, request.Token, request.CanUndoRenewal() && !keepsDeadline, seenVersion)
 	}
 }
 

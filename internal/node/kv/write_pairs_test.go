@@ -207,3 +207,14 @@ func TestKeyedRemovalsNeedNoReserve(t *testing.T) {
 	owner.call(owner.order(newWriteTransaction(opDelete, "key")), statusOK)
 	owner.call(owner.order(newWriteTransaction(opDelete, "key")), api.Status_STATUS_OVERLOADED)
 }
+
+func TestRenewalsStarveNoOrderedRevocation(t *testing.T) {
+	owner := newTestOwner(t)
+	token := owner.call(newPairAcquisition(0), statusOK).Token
+	for _, expected := range []api.Status{statusNeverApplied, statusOK} {
+		revocation := owner.order(&api.Request{Operation: opRevoke, Key: []byte("key"), Token: token})
+		owner.call(&api.Request{Operation: opRenew, Key: []byte("key"), Token: token}, statusOK)
+		owner.call(revocation, expected)
+	}
+	owner.call(newPairAcquisition(0), statusLeaseHeld)
+}
