@@ -78,6 +78,7 @@ func ListScenarios() []Scenario {
 		{"fences", runFences},
 		{"namespaces", runNamespaces},
 		{"permits", runPermits},
+		{"ordered-writes", runOrderedWrites},
 		{"sparse-watches", runSparseWatches},
 		{"reopened-streams", runReopenedStreams},
 		{"lagging-watches", runLaggingWatches},

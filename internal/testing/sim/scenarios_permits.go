@@ -112,3 +112,9 @@ func runPermits(s *simulation) {
 	s.waitUntil(maxOutage, "a rejected permit", func() bool { return s.counters["permit.rejections"] > 0 })
 	newInjector(s).run()
 }
+
+// runOrderedWrites is runRandom with writes that are ordered by their request IDs, or that store their content too.
+func runOrderedWrites(s *simulation) {
+	s.variesWriteIdentity = true
+	runRandom(s)
+}

@@ -17,7 +17,9 @@ const dataPrefix = "data/"
 // load is the state of the workload.
 type load struct {
 	isLoadStopped bool
-	valueCount    int
+	// variesWriteIdentity makes the workers' writes ordered or anonymous at random.
+	variesWriteIdentity bool
+	valueCount          int
 	// activeCallCount, failedCallCount and longestWait cover the workers' calls. A failed call has no answer.
 	activeCallCount, failedCallCount int
 	longestWait                      time.Duration
@@ -95,6 +97,9 @@ func (c *client) startOperation(tag int, next func()) {
 	s, request := c.simulation, c.drawRequest(tag)
 	if request.IsWrite() && s.drawBool(0.05) {
 		request.IdempotencyKey = fmt.Appendf(nil, "%x", s.random.Uint64())
+	}
+	if s.variesWriteIdentity && request.IsWrite() {
+		request.IsOrdered, request.Sequence = s.drawBool(0.5), pick[uint64](s.random, 0, api.AnonymousSequenceBit)
 	}
 	start := s.now
 	s.activeCallCount++
