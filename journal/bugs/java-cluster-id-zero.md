@@ -15,8 +15,8 @@ The client uses 0 for an ID that it has yet to learn.
 
 ## Fix
 
-**Open.** Proposed: Reject 0 in the builder.
+The builder rejects 0, as the Python client does.
 
 ## Test
 
-`KnownIssuesTest.clusterIdOfZeroMatchesNoCluster` is an expected failure.
+`InputTest.invalidArgumentsThrowAtOnce`

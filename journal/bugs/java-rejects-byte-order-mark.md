@@ -15,8 +15,8 @@ Trigger: `ca.crt` or `tls.crt` starts with that mark.
 
 ## Fix
 
-**Open.** Proposed: Remove it in `readFiles`.
+`parseCertificates` removes every mark, since files that were concatenated have one each.
 
 ## Test
 
-`KnownIssuesTest.certificatesMayStartWithAByteOrderMark` is an expected failure.
+`TransportTest.certificatesMayStartWithAByteOrderMark`

@@ -41,6 +41,7 @@ public final class Client implements AutoCloseable {
         private static final int MAX_PORT = 65_535;
 
         Clock clock = Clock.createSystemClock();
+        Workers workers = Workers.SHARED;
         private final List<String> endpoints;
         private long clusterId;
         private Path tlsDirectory;
@@ -59,7 +60,11 @@ public final class Client implements AutoCloseable {
 
         /** Names the cluster to use, in hexadecimal as {@code epochkv status} prints it. The default is the first that answers. */
         public Builder clusterId(String hexadecimalId) {
-            clusterId = Long.parseUnsignedLong(hexadecimalId, 16);
+            long parsedId = Long.parseUnsignedLong(hexadecimalId, 16);
+            if (parsedId == 0) {
+                throw new IllegalArgumentException("the cluster ID is \"" + hexadecimalId + "\", which no cluster has");
+            }
+            clusterId = parsedId;
             return this;
         }
 
@@ -91,8 +96,9 @@ public final class Client implements AutoCloseable {
          */
         public Client build() {
             Credentials credentials = tlsDirectory == null ? null : new Credentials(tlsDirectory);
+            workers.startReserveThreads();
             Engine created = new Engine(clock, endpoints, clusterId, credentials, usesDatagrams);
-            created.loop.start(cause -> created.close(new EpochKvException(ErrorCode.CLOSED, "the client has failed: " + cause, cause)));
+            created.loop.start(workers, cause -> created.close(new EpochKvException(ErrorCode.CLOSED, "the client has failed: " + cause, cause)));
             return new Client(created, requestTimeout);
         }
     }
@@ -159,7 +165,9 @@ public final class Client implements AutoCloseable {
 
     /** Runs {@code transaction}. If a condition is false, it applies nothing, and fails with {@code CONDITION_FAILED} or {@code LEASE_LOST}. */
     public CompletableFuture<Transaction.Result> commit(Transaction transaction) {
-        return send(transaction.createRequest(), Transaction::createResult);
+        Request request = transaction.createRequest();
+        transaction.endHandlesOfOtherClients(engine);
+        return send(request, Transaction::createResult);
     }
 
     /**
@@ -195,7 +203,7 @@ public final class Client implements AutoCloseable {
 
     /**
      * Waits for the lease on {@code key}, in first-come order. After any failure or a cancellation, the caller holds nothing
-     * and has left the queue, or does so soon.
+     * and has left the queue, or does so soon. An interrupt of the future's {@code get} cancels it, as for every acquisition.
      */
     public CompletableFuture<Lease> lock(String key, LeaseOptions options) {
         return acquire(Acquisition.Kind.LOCK, key, 0, options, options.maxWait, lease -> lease);
@@ -324,9 +332,10 @@ public final class Client implements AutoCloseable {
         if (options.session != null && options.session.lease.client.engine != engine) {
             throw new IllegalArgumentException("the session \"" + options.session.getKey() + "\" belongs to another client");
         }
-        Promise<T> promise = new Promise<>(engine);
+        Promise<T> promise = new AcquisitionPromise<>(engine);
+        // A resumed lease was the caller's before the call, and stays so after a cancellation.
         Acquisition acquisition = new Acquisition(this, kind, key, options,
-                lease -> promise.succeed(wrapper.apply(lease), lease::release), promise::fail);
+                lease -> promise.succeed(wrapper.apply(lease), kind == Acquisition.Kind.RESUME ? lease::detach : lease::release), promise::fail);
         if (admit(promise, false)) {
             engine.loop.execute(() -> {
                 promise.abortHandler = acquisition::cancel;

@@ -11,6 +11,8 @@ import java.util.Queue;
  */
 final class Completions {
     private static final long CHECK_INTERVAL = 5 * Clock.MILLISECOND;
+    /** Follows a failure to start a thread, which is slow, and for which the JVM logs a warning. */
+    private static final long THREAD_RETRY_INTERVAL = 250 * Clock.MILLISECOND;
     private static final int MAX_WORKERS_PER_CHECK = 64;
 
     private final EventLoop loop;
@@ -39,12 +41,14 @@ final class Completions {
             wasEmpty = queue.isEmpty();
             queue.addAll(batch);
         }
+        boolean needsCheck = !wasEmpty || batch.size() > 1;
         if (loop.isStopping()) {
             startDrainingWorker();
-        } else if (wasEmpty) {
-            EventLoop.WORKERS.execute(this::runCompletions);
+        } else if (wasEmpty && !loop.workers.completions.tryExecute(this::runCompletions)) {
+            loop.workers.completions.executeOnReserve(this::runCompletions);
+            needsCheck = true; // A callback may be blocking that thread.
         }
-        if (!checkTimer.isSet() && (!wasEmpty || batch.size() > 1)) {
+        if (!checkTimer.isSet() && needsCheck) {
             checkTimer.set(loop.now + CHECK_INTERVAL);
         }
         batch.clear();
@@ -52,11 +56,12 @@ final class Completions {
 
     /** Replaces the checks of a loop that stops: every completion gets a worker that is not blocked. */
     void startDrainingWorker() {
-        EventLoop.WORKERS.execute(() -> {
+        loop.workers.completions.execute(() -> {
             Runnable next = takeNext();
             if (next != null) {
                 startDrainingWorker();
                 next.run();
+                runCompletions(); // At the thread limit, the next worker may not have started.
             }
         });
     }
@@ -68,12 +73,13 @@ final class Completions {
             int limit = Math.min(queue.size(), MAX_WORKERS_PER_CHECK);
             addedWorkerCount = Math.min(head == lastHead ? 2 * addedWorkerCount + 1 : addedWorkerCount, limit);
         }
-        for (int index = 0; head == lastHead && index < addedWorkerCount; index++) {
-            EventLoop.WORKERS.execute(this::runCompletions);
+        boolean canStartWorkers = true;
+        for (int index = 0; canStartWorkers && head == lastHead && index < addedWorkerCount; index++) {
+            canStartWorkers = loop.workers.completions.tryExecute(this::runCompletions);
         }
         lastHead = head;
         if (head != null) {
-            checkTimer.set(loop.now + CHECK_INTERVAL);
+            checkTimer.set(loop.now + (canStartWorkers ? CHECK_INTERVAL : THREAD_RETRY_INTERVAL));
         }
     }
 

@@ -31,6 +31,8 @@ import javax.net.ssl.X509TrustManager;
 /** The identity in a directory with ca.crt, tls.crt and tls.key. Its methods read files, so the event loop must not call them. */
 final class Credentials {
     private static final System.Logger LOGGER = System.getLogger(Credentials.class.getName());
+    /** The UTF-8 encoding of U+FEFF, decoded as ISO 8859-1. */
+    private static final String BYTE_ORDER_MARK = "\357\273\277";
     private static final Pattern KEY_BLOCK = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
     private static final Pattern MEMBER_URI = Pattern.compile("epochkv:(//[^/]*/)?member");
 
@@ -129,8 +131,9 @@ final class Credentials {
     }
 
     private static X509Certificate[] parseCertificates(String pem) throws CertificateException {
+        String unmarked = pem.replace(BYTE_ORDER_MARK, ""); // Concatenated files have one each.
         X509Certificate[] certificates = CertificateFactory.getInstance("X.509")
-                .generateCertificates(new ByteArrayInputStream(pem.getBytes(ISO_8859_1))).toArray(new X509Certificate[0]);
+                .generateCertificates(new ByteArrayInputStream(unmarked.getBytes(ISO_8859_1))).toArray(new X509Certificate[0]);
         if (certificates.length == 0) {
             throw new CertificateException("ca.crt or tls.crt has no certificate");
         }

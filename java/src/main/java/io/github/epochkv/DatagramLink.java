@@ -91,7 +91,7 @@ final class DatagramLink extends Link {
         serverChain = ticket.issuerChain();
         joinCount = 0;
         pool.tickets.recordJoin();
-        EventLoop.WORKERS.execute(() -> {
+        loop.workers.io.execute(() -> {
             try {
                 InetSocketAddress target = resolveAddress();
                 loop.execute(() -> openSocket(joinNonce, target));

@@ -88,8 +88,8 @@ final class Engine implements Pool.Listener {
         if (closeError == null) {
             closeError = cause;
             loop.stop();
-            completions.startDrainingWorker();
             abandonCluster(cause);
+            completions.startDrainingWorker();
             pool.closeLinks();
         }
     }

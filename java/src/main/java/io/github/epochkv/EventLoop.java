@@ -9,17 +9,12 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** The thread that owns a client's sockets and state. It never blocks, and runs no code of the program. */
 final class EventLoop {
-    /** Runs what may block: dials, file reads and the program's callbacks. */
-    static final Executor WORKERS = Executors.newCachedThreadPool(task -> createDaemon(task, "epochkv-worker"));
-
     /** The selector's timeout omits a suspend, so the loop reads its own clock at least this often. */
     private static final long MAX_SLEEP = 100 * Clock.MILLISECOND;
     /** A turn starts fewer operations than it can read responses, or a saturated client would only send. */
@@ -28,9 +23,11 @@ final class EventLoop {
     final Clock clock;
     /** The time at the start of the current step. It is never ahead of the clock. */
     long now;
+    /** It is set by start. */
+    Workers workers;
 
     private final Selector selector;
-    private final Thread thread = createDaemon(this::run, "epochkv-event-loop");
+    private final Thread thread = Workers.createDaemon(Thread::new, this::run, "epochkv-event-loop");
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final TreeSet<Timer> timers = new TreeSet<>();
@@ -111,7 +108,8 @@ final class EventLoop {
     }
 
     /** Starts the thread. onFailure gets an unexpected exception, such as an OutOfMemoryError, and must call stop. */
-    void start(Consumer<Throwable> onFailure) {
+    void start(Workers startedWorkers, Consumer<Throwable> onFailure) {
+        workers = startedWorkers;
         failureHandler = onFailure;
         thread.start();
     }
@@ -206,11 +204,5 @@ final class EventLoop {
         while (!queue.isEmpty()) {
             queue.remove().run();
         }
-    }
-
-    private static Thread createDaemon(Runnable task, String name) {
-        Thread daemon = new Thread(task, name);
-        daemon.setDaemon(true);
-        return daemon;
     }
 }

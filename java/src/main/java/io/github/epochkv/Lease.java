@@ -106,7 +106,7 @@ public final class Lease implements AutoCloseable {
      * {@code LEASE_LOST}, {@code LEASE_UNCONFIRMED}, {@code LEASE_RELEASED}, {@code WRONG_CLUSTER} or {@code CLOSED}.
      */
     public CompletableFuture<EpochKvException> whenEnded() {
-        return ending.thenApplyAsync(Function.identity(), EventLoop.WORKERS);
+        return ending.thenApplyAsync(Function.identity(), engine.loop.workers.leaseEnds);
     }
 
     /** Renews the lease with a new value, and returns its version. */
@@ -197,6 +197,18 @@ public final class Lease implements AutoCloseable {
             new ArrayList<>(attachedLeases).forEach(attached -> attached.end(firstCause));
             engine.cancel(renewal, firstCause);
         }
+    }
+
+    /** Ends the handle, and leaves the lease. Any thread may call it. */
+    void detach() {
+        EpochKvException cause = recordEnd(createError(ErrorCode.CLOSED));
+        engine.loop.execute(() -> end(cause));
+    }
+
+    /** Precedes a release by another client, whose requests this one does not see. Any thread may call it. */
+    void endAsReleased() {
+        recordEnd(createError(ErrorCode.LEASE_RELEASED));
+        engine.loop.execute(() -> engine.leases.observeStart(createRequest(Operation.LEASE_RELEASE)));
     }
 
     /** Returns the reason for the end of the handle, or null if it is valid. */

@@ -115,7 +115,7 @@ final class Pool {
             closers.merge(ticket.issuerChain(), message -> tickets.revokeTicket(ticket), Consumer::andThen);
         }
         if (!closers.isEmpty()) {
-            EventLoop.WORKERS.execute(() -> closers.forEach(this::verifyChain));
+            loop.workers.io.execute(() -> closers.forEach(this::verifyChain));
         }
     }
 

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
  * The future of an operation. If the program completes it, as cancel and orTimeout do, the operation is aborted.
  * That reaches the event loop before anything that the program starts afterwards.
  */
-final class Promise<T> extends CompletableFuture<T> {
+class Promise<T> extends CompletableFuture<T> {
     /** Aborts the operation. Only the event loop uses it. */
     Consumer<EpochKvException> abortHandler = cause -> { };
     private final Engine engine;

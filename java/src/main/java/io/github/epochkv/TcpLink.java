@@ -65,7 +65,7 @@ final class TcpLink extends Link {
             SocketChannel dialed = SocketChannel.open();
             socket = dialed;
             long delay = handshakeDelay;
-            EventLoop.WORKERS.execute(() -> dial(dialed, delay));
+            loop.workers.io.execute(() -> dial(dialed, delay));
         } catch (IOException e) {
             failWith(e);
         }

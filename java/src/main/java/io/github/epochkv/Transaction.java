@@ -31,6 +31,7 @@ public final class Transaction {
     private final List<Step> operations = new ArrayList<>();
     private boolean isWrite;
     private final List<Session> sessions = new ArrayList<>();
+    private final List<Lease> releasedLeases = new ArrayList<>();
     private long clusterId;
 
     /** A condition, whose operation is null, or an operation. fields lacks an operation's token. */
@@ -112,15 +113,20 @@ public final class Transaction {
 
     /** Releases {@code lease}. Its handle ends with the commit, even if that fails. */
     public Transaction release(Lease lease) {
-        clusterId = lease.clusterId;
+        addReleasedLease(lease);
         return addOperation(Operation.DELETE, lease.getKey(), lease.getToken(), new Encoder(0));
     }
 
     /** Is {@link #release} for a lease that passes to the holder named {@code successor}. */
     public Transaction transfer(Lease lease, String successor) {
-        clusterId = lease.clusterId;
-        return addOperation(Operation.LEASE_TRANSFER, lease.getKey(), lease.getToken(),
-                new Encoder(0).putText(OPERATION_HOLDER, LeaseOptions.checkHolder(successor)));
+        Encoder fields = new Encoder(0).putText(OPERATION_HOLDER, LeaseOptions.checkHolder(successor));
+        addReleasedLease(lease);
+        return addOperation(Operation.LEASE_TRANSFER, lease.getKey(), lease.getToken(), fields);
+    }
+
+    /** Ends the handles of the released leases that do not belong to committer, which ends its own when it sends the request. */
+    void endHandlesOfOtherClients(Engine committer) {
+        releasedLeases.stream().filter(lease -> lease.client.engine != committer).forEach(Lease::endAsReleased);
     }
 
     Request createRequest() {
@@ -150,6 +156,11 @@ public final class Transaction {
             entries.get(index).key = steps.get(steps.size() - entries.size() + index).key;
         }
         return new Result(call.response.entry.version, List.copyOf(entries));
+    }
+
+    private void addReleasedLease(Lease lease) {
+        clusterId = lease.clusterId;
+        releasedLeases.add(lease);
     }
 
     private long findRequiredToken(String key) {

@@ -18,7 +18,7 @@ class InputTest {
     void invalidArgumentsThrowAtOnce(@TempDir Path emptyDirectory) {
         List<Executable> calls = List.of(
                 () -> Client.builder(""), () -> Client.builder("host"), () -> Client.builder("a:1,"), () -> Client.builder("http://a:1"),
-                () -> Client.builder("a:65536"), () -> Client.builder("a:1").clusterId("xyz"),
+                () -> Client.builder("a:65536"), () -> Client.builder("a:1").clusterId("xyz"), () -> Client.builder("a:1").clusterId("0"),
                 () -> Client.builder("a:1").requestTimeout(Duration.ZERO), () -> Client.builder("a:1").tlsDirectory(emptyDirectory).build(),
                 () -> WriteOptions.defaults().ifVersion(0), () -> WriteOptions.defaults().withToken(0), () -> new Transaction().ifToken("a", 0),
                 () -> LeaseOptions.defaults().withTtl(Duration.ofMillis(99)), () -> LeaseOptions.defaults().withPermits(0),

@@ -55,32 +55,6 @@ class KnownIssuesTest extends ClusterTestBase {
     }
 
     @Test
-    void clusterIdOfZeroMatchesNoCluster() {
-        boolean isServed;
-        try (Client pinned = cluster.createBuilder().clusterId("0").requestTimeout(Duration.ofSeconds(30)).build()) {
-            isServed = pinned.get(key).handle((entry, failure) -> failure == null).join();
-        } catch (IllegalArgumentException e) {
-            isServed = false;
-        }
-        KnownIssue.expectSymptom(isServed, "a cluster with another ID than 0 has served the client, expected a rejection");
-    }
-
-    @Test
-    void certificatesMayStartWithAByteOrderMark() throws IOException {
-        for (String name : List.of("ca.crt", "tls.crt", "tls.key")) {
-            String mark = name.endsWith(".crt") ? "\uFEFF" : "";
-            Files.writeString(directory.resolve(name), mark + Files.readString(cluster.adminDirectory.resolve(name)));
-        }
-        String failure = "";
-        try (Client marked = cluster.createBuilder().tlsDirectory(directory).build()) {
-            marked.get(key).join();
-        } catch (IllegalArgumentException e) {
-            failure = e.getMessage();
-        }
-        KnownIssue.expectSymptom(!failure.isEmpty(), failure);
-    }
-
-    @Test
     void hostNameMayHaveAnUnderscore() throws Exception {
         int port = Integer.parseInt(cluster.endpoints.substring(cluster.endpoints.lastIndexOf(':') + 1));
         try (SocketChannel socket = SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))) {

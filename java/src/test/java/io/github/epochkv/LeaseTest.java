@@ -8,8 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,42 @@ class LeaseTest extends ClusterTestBase {
             otherClient.lock(key, LONG_TTL).join().close();
         }
         waitUntil(() -> client.get(key).join().isEmpty());
+    }
+
+    @Test
+    void cancelledResumptionLeavesTheLease() throws Exception {
+        long token = client.commit(new Transaction().acquire(key, LONG_TTL)).join().entries().get(0).getToken();
+        // This aborts nothing, like a cancellation that reaches the event loop after the answer.
+        client.engine.loop.execute(() -> client.resumeLease(key, token, null).obtrudeException(new CancellationException()));
+        waitUntil(() -> otherClient.get(key).join().map(Entry::getVersion).orElse(0L) != token);
+        Thread.sleep(500); // A release would follow the answer to the renewal.
+        assertEquals(token, client.get(key).join().orElseThrow().getToken());
+    }
+
+    @Test
+    void interruptedWaitForALockHoldsNothing() throws Exception {
+        for (boolean hasTimeout : new boolean[] {false, true}) {
+            Lease first = otherClient.lock(key, LONG_TTL).join();
+            CompletableFuture<Lease> waiter = client.lock(key, LONG_TTL);
+            Thread.currentThread().interrupt();
+            assertThrows(InterruptedException.class, hasTimeout ? () -> waiter.get(1, TimeUnit.HOURS) : waiter::get);
+            assertTrue(waiter.isCancelled());
+            first.close();
+            otherClient.lock(key, LONG_TTL).join().close();
+        }
+    }
+
+    @Test
+    void releaseEndsEveryHandleOfItsLease() {
+        for (Client committer : List.of(client, otherClient)) {
+            Lease lease = client.lock(key, LONG_TTL).join();
+            Lease resumed = client.resumeLease(key, lease.getToken(), null).join();
+            CompletableFuture<Transaction.Result> commit = committer.commit(new Transaction().release(lease));
+            assertTrue(committer == client || !lease.isValid());
+            commit.join();
+            assertEquals(ErrorCode.LEASE_RELEASED, lease.whenEnded().join().getCode());
+            assertEquals(ErrorCode.LEASE_RELEASED, resumed.whenEnded().join().getCode());
+        }
     }
 
     @Test

@@ -144,6 +144,16 @@ class TransportTest extends ClusterTestBase {
     }
 
     @Test
+    void certificatesMayStartWithAByteOrderMark() throws IOException {
+        for (String name : List.of("ca.crt", "tls.crt", "tls.key")) {
+            Files.writeString(directory.resolve(name), "\uFEFF" + Files.readString(cluster.adminDirectory.resolve(name)));
+        }
+        try (Client marked = cluster.createBuilder().tlsDirectory(directory).build()) {
+            assertTrue(marked.get(key).join().isEmpty());
+        }
+    }
+
+    @Test
     void onlyAMemberMayServe() throws Exception {
         try (InputStream file = Files.newInputStream(cluster.adminDirectory.resolve("tls.crt"))) {
             X509Certificate certificate = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(file);
