@@ -11,6 +11,7 @@ import (
 // same kind have different values.
 type Option struct {
 	hasIfVersion, hasToken, hasIdempotencyKey bool
+	hasPermitCount                            bool
 	ifAbsent, isImmediate, hasEndedSession    bool
 	// hasConflict is set if mergeOptions has found two values for one option.
 	hasConflict    bool
@@ -37,7 +38,8 @@ func IfAbsent() Option { return Option{ifAbsent: true} }
 func Immediately() Option { return Option{isImmediate: true} }
 
 // WithPermits makes an acquisition share its key, as LeaseOptions.Permits does. api.SharedPermitCount takes a read lock.
-func WithPermits(count uint32) Option { return Option{permitCount: count} }
+// WithPermits(0) is ErrInvalid.
+func WithPermits(count uint32) Option { return Option{hasPermitCount: true, permitCount: count} }
 
 // WithToken lets a put or a delete write the key of the lease that has this fencing token.
 // No lease has token 0, and WithToken(0) is ErrInvalid.
@@ -72,7 +74,11 @@ func mergeOptions(merged Option, options []Option) Option {
 			merged.hasConflict = merged.hasConflict || merged.session != (sessionName{}) && merged.session != option.session
 			merged.session, merged.sessionHandle = option.session, cmp.Or(option.sessionHandle, merged.sessionHandle)
 		}
-		merged.permitCount, merged.isSession = cmp.Or(option.permitCount, merged.permitCount), merged.isSession || option.isSession
+		if option.hasPermitCount {
+			merged.hasConflict = merged.hasConflict || merged.hasPermitCount && merged.permitCount != option.permitCount
+			merged.hasPermitCount, merged.permitCount = true, option.permitCount
+		}
+		merged.isSession = merged.isSession || option.isSession
 		merged.actor = cmp.Or(option.actor, merged.actor)
 		merged.hasEndedSession = merged.hasEndedSession || option.hasEndedSession
 		merged.ifAbsent = merged.ifAbsent || option.ifAbsent
@@ -85,11 +91,13 @@ func mergeOptions(merged Option, options []Option) Option {
 func (o *Option) fill(request *api.Request) error {
 	switch {
 	case o.hasConflict:
-		return fmt.Errorf("%w: the options name two different versions, tokens, sessions or idempotency keys", ErrInvalid)
+		return fmt.Errorf("%w: the options name two different versions, tokens, permit counts, sessions or idempotency keys", ErrInvalid)
 	case o.hasIfVersion && o.ifVersion == 0:
 		return fmt.Errorf("%w: no key has version 0; to require an absent key, use the if-absent condition", ErrInvalid)
 	case o.hasToken && o.token == 0:
 		return fmt.Errorf("%w: no lease has token 0", ErrInvalid)
+	case o.hasPermitCount && o.permitCount == 0:
+		return fmt.Errorf("%w: the permit count is 0, expected at least 1", ErrInvalid)
 	case o.hasIdempotencyKey && o.idempotencyKey == "":
 		return fmt.Errorf("%w: the idempotency key is empty", ErrInvalid)
 	}

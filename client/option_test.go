@@ -19,6 +19,8 @@ func TestOptionsAreEnforcedOrRejected(t *testing.T) {
 		"two versions":          client.OpPut("key", nil, client.IfVersion(version+1), client.IfVersion(version)),
 		"two tokens":            client.OpRenew("lease", token+1, nil, client.WithToken(token)),
 		"acquire with a token":  client.OpAcquire("free", "w1", 0, nil, client.WithToken(token)),
+		"no permits":            client.OpAcquire("free", "w1", 0, nil, client.WithPermits(0)),
+		"two permit counts":     client.OpAcquire("free", "w1", 0, nil, client.WithPermits(2), client.WithPermits(5)),
 		"revoke if absent":      client.OpRevoke("lease", client.IfAbsent()),
 	} {
 		if _, err := store.Execute(ctx, operation); !errors.Is(err, client.ErrInvalid) {

@@ -18,7 +18,8 @@ type JobQueue struct {
 	GetLeaseKey func(key string) string
 }
 
-// ClaimAny waits until the caller holds the lease of some unfinished job.
+// ClaimAny waits until the caller holds the lease of some unfinished job. To finish the job, delete its key, and then
+// release the lease.
 func (q JobQueue) ClaimAny(ctx context.Context, options client.LeaseOptions) (*client.Lease, error) {
 	dispatch, err := q.Store.Lock(ctx, q.DispatchKey, options)
 	if err != nil {
@@ -42,7 +43,7 @@ func (q JobQueue) ClaimAny(ctx context.Context, options client.LeaseOptions) (*c
 	}
 }
 
-// claimListed returns nil if every job in records has a holder.
+// claimListed returns nil if every job in records has a holder or is finished.
 func (q JobQueue) claimListed(ctx context.Context, records []client.Record, options client.LeaseOptions) (*client.Lease, error) {
 	isHeld := map[string]bool{}
 	for _, record := range records {
@@ -50,12 +51,28 @@ func (q JobQueue) claimListed(ctx context.Context, records []client.Record, opti
 	}
 	for _, record := range records {
 		if key := q.GetLeaseKey(record.Key); key != "" && !isHeld[key] {
-			if lease, err := q.Store.TryLock(ctx, key, options); !errors.Is(err, client.ErrLeaseHeld) {
+			if lease, err := q.claimJob(ctx, record.Key, key, options); lease != nil || err != nil {
 				return lease, err
 			}
 		}
 	}
 	return nil, nil
+}
+
+// claimJob returns nil if the job has a holder or is finished. A list is no snapshot, so only a read under the lease
+// shows that the previous holder has not finished the job.
+func (q JobQueue) claimJob(ctx context.Context, jobKey, leaseKey string, options client.LeaseOptions) (*client.Lease, error) {
+	lease, err := q.Store.TryLock(ctx, leaseKey, options)
+	if err == nil {
+		if _, err = q.Store.Get(ctx, jobKey); err == nil {
+			return lease, nil
+		}
+		_ = lease.Release(context.WithoutCancel(ctx)) // After a failure it is released later, or expires.
+	}
+	if errors.Is(err, client.ErrLeaseHeld) || errors.Is(err, client.ErrNotFound) {
+		return nil, nil
+	}
+	return nil, err
 }
 
 // WaitForChange returns once a key under prefix may have changed its value or its holder after cursor.

@@ -2,6 +2,7 @@ package recipes
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/epochkv/epochkv/client"
 )
@@ -11,6 +12,9 @@ import (
 func RunWithinLimit(ctx context.Context, store *client.Client, key string, limit int, options client.LeaseOptions,
 	run func(context.Context) error,
 ) error {
+	if limit < 1 {
+		return fmt.Errorf("%w: limit is %d, expected at least 1", client.ErrInvalid, limit)
+	}
 	options.Permits = limit
 	permit, err := store.Lock(ctx, key, options)
 	if err != nil {

@@ -28,7 +28,9 @@ func FollowGroup(ctx context.Context, store *client.Client, prefix string) (Grou
 func (g Group) ListMembers() (names []string, _ error) {
 	records, err := g.GetRecords()
 	for _, record := range records {
-		names = append(names, record.Holder)
+		if record.IsSession {
+			names = append(names, record.Holder)
+		}
 	}
 	slices.Sort(names)
 	return names, err

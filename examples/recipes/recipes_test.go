@@ -2,7 +2,9 @@ package recipes
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -121,4 +123,78 @@ func TestCallersStayWithinTheLimit(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+func TestMemberWithAValueTakesItsShard(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := epochkvtest.Start(t), t.Context()
+	options := client.LeaseOptions{Holder: "a", Value: []byte("10.0.0.1:80")}
+	session, err := Join(ctx, cluster.Client, "members/", options)
+	check(t, err)
+	options.Session = session
+	owner := ShardOwner{Store: cluster.Client, Options: options, Keys: []string{"shard"}, Start: func(*client.Lease) {}}
+	check(t, owner.Balance(ctx, []string{"a"}))
+	if len(owner.leases) != 1 {
+		t.Errorf("the only member holds %d shards, expected 1", len(owner.leases))
+	}
+}
+
+func TestPlainKeyUnderTheGroupsPrefixIsNoMember(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := epochkvtest.Start(t), t.Context()
+	_, err := Join(ctx, cluster.Client, "members/", client.LeaseOptions{Holder: "a"})
+	check(t, err)
+	_, err = cluster.Client.Put(ctx, "members/a/load", nil)
+	check(t, err)
+	group, err := FollowGroup(ctx, cluster.Client, "members/")
+	check(t, err)
+	defer group.Close()
+	members, err := group.ListMembers()
+	check(t, err)
+	if !slices.Equal(members, []string{"a"}) {
+		t.Errorf("the members are %q, expected only a", members)
+	}
+}
+
+func TestShardIsReleasedIfItsTransferIsRejected(t *testing.T) {
+	t.Parallel()
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	ignoreShard := func(*client.Lease) {}
+	owner := ShardOwner{Store: store, Options: client.LeaseOptions{Holder: "a"}, Keys: []string{"shard"}, Start: ignoreShard, Stop: ignoreShard}
+	check(t, owner.Balance(ctx, []string{"a"}))
+	if err := owner.Balance(ctx, []string{""}); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("error %v for a member without a name, expected ErrInvalid", err)
+	}
+	if _, err := store.Get(ctx, "shard"); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("the read of the stopped shard has error %v, expected ErrNotFound", err)
+	}
+}
+
+func TestJobThatIsFinishedAfterTheListIsNotClaimed(t *testing.T) {
+	t.Parallel()
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	for _, key := range []string{"jobs/finished", "jobs/open"} {
+		_, err := store.Put(ctx, key, nil)
+		check(t, err)
+	}
+	queue := JobQueue{Store: store, DispatchKey: "dispatch", Prefix: "jobs/", GetLeaseKey: func(key string) string {
+		if key == "jobs/finished" {
+			_, err := store.Delete(ctx, key)
+			check(t, err)
+		}
+		return key + "/lease"
+	}}
+	lease, err := queue.ClaimAny(ctx, client.LeaseOptions{})
+	check(t, err)
+	if _, err := store.Get(ctx, "jobs/finished/lease"); lease.Key() != "jobs/open/lease" || !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("claimed %q, and the finished job's lease has error %v, expected the open job and ErrNotFound", lease.Key(), err)
+	}
+}
+
+func TestLimitOfZeroRunsNothing(t *testing.T) {
+	t.Parallel()
+	err := RunWithinLimit(t.Context(), epochkvtest.Start(t).Client, "customers/9", 0, client.LeaseOptions{}, func(context.Context) error { return nil })
+	if !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("error %v, expected ErrInvalid", err)
+	}
 }

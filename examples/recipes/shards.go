@@ -50,6 +50,9 @@ func (o *ShardOwner) Balance(ctx context.Context, members []string) error {
 			if lease.Err() == nil {
 				failures = append(failures, lease.Transfer(ctx, member))
 			}
+			if lease.Err() == nil { // The transfer has rejected the member's name.
+				failures = append(failures, lease.Release(ctx))
+			}
 		case lease == nil && member == o.Options.Holder:
 			failures = append(failures, o.takeShard(ctx, key))
 		}

@@ -37,12 +37,14 @@ func newLeaseAcquireCommand(g *globals) *cobra.Command {
 		if err := validateSharing(command, sharing); err != nil {
 			return nil, err
 		}
-		permitCount := uint32(sharing.Permits)
+		var permits client.Option
 		if sharing.Shared {
-			permitCount = api.SharedPermitCount
+			permits = client.WithPermits(api.SharedPermitCount)
+		} else if sharing.Permits != 0 {
+			permits = client.WithPermits(uint32(sharing.Permits))
 		}
 		attachment, err := g.findSession(command, session)
-		return []client.Option{attachment, client.WithPermits(permitCount)}, err
+		return []client.Option{attachment, permits}, err
 	})
 	command.Use, command.Short = "acquire KEY --holder ID", "Acquire a free lease, and print its token"
 	command.Example = `  token=$(epochkv lease acquire jobs/7 --holder worker-1 --ttl 30s -o json | jq -r .token)`
@@ -205,7 +207,7 @@ func (g *globals) startTTL(command *cobra.Command, key string, operation client.
 	if err != nil {
 		return err
 	}
-	if result.TTL == 0 {
+	if result.TTL == 0 && result.Session == "" {
 		return fmt.Errorf("key %.100q: %w: token %d ended before the answer arrived", key, client.ErrLeaseLost, result.Token)
 	}
 	return g.printLease(command, result)

@@ -15,8 +15,8 @@ Trigger: A key that is no session exists under the group's prefix during one `Ba
 
 ## Fix
 
-**Open.** Proposed: Skip records that are no sessions, and release a lease whose transfer has failed.
+`ListMembers` skips records that are no sessions. `Balance` releases a lease whose handle a failed transfer has left valid.
 
 ## Test
 
-`TestPlainKeyUnderTheGroupsPrefixIsNoMember` is an expected failure.
+`TestPlainKeyUnderTheGroupsPrefixIsNoMember`, `TestShardIsReleasedIfItsTransferIsRejected`

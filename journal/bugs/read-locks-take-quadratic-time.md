@@ -15,8 +15,9 @@ Each renewal's answer makes `leaseIndex.observeState` visit every handle of its 
 
 ## Fix
 
-**Open.** Proposed: Keep shared handles in a map by key and token.
+The index keeps the shared handles of a key in a map by token. The state of a key says nothing about them, so an answer visits only the exclusive ones.
+Only the absence of the key visits them all, and then ends them.
 
 ## Test
 
-`TestRenewalOfAReadLockVisitsNoOtherReader` is an expected failure.
+`TestRenewalOfAReadLockVisitsNoOtherReader`

@@ -15,8 +15,8 @@ Trigger: `Options.Value` is set, as for `Join`.
 
 ## Fix
 
-**Open.** Proposed: Omit the value from a claim.
+A claim omits the value, as in the Java client. The lease keeps its own, which `TryClaim` documents.
 
 ## Test
 
-`TestMemberWithAValueTakesItsShard` is an expected failure.
+`TestMemberWithAValueTakesItsShard`

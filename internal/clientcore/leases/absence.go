@@ -18,7 +18,7 @@ func (x leaseIndex) observeAbsences(call *calls.Call, response *api.Response) {
 		return // These can replay an outcome from before the call.
 	}
 	endHandles := func(key []byte) {
-		x.endMatching(key, func(lease *Lease) bool { return lease.taskID <= call.GetLastTaskID() })
+		endAllAsLost(x.findMatching(key, func(lease *Lease) bool { return lease.taskID <= call.GetLastTaskID() }))
 	}
 	trueConditions := request.Transaction.GetConditions()
 	switch response.Status {
@@ -56,7 +56,7 @@ func (m *Manager) ObserveList(prefix, startAfter, holder []byte) (observePage fu
 	var covered listedLeases
 	for _, list := range m.leases {
 		for lease := list.first; lease != nil; lease = lease.next {
-			isHolderListed := !lease.isShared && (len(holder) == 0 || string(holder) == lease.holder)
+			isHolderListed := len(holder) == 0 || string(holder) == lease.holder
 			if isHolderListed && bytes.HasPrefix(lease.key, prefix) && bytes.Compare(lease.key, startAfter) > 0 {
 				covered = append(covered, lease)
 			}
@@ -85,7 +85,5 @@ func (l *listedLeases) observePage(page []*api.Record, isLast bool) {
 		return true
 	})
 	slices.SortFunc(skipped, func(a, b *Lease) int { return cmp.Compare(a.taskID, b.taskID) }) // The index has no order.
-	for _, lease := range skipped {
-		lease.endAsLost()
-	}
+	endAllAsLost(skipped)
 }

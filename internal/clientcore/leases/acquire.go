@@ -139,7 +139,7 @@ func (a *Acquisition) request() {
 		SessionKey: a.options.SessionKey, SessionToken: a.options.SessionToken, SessionProof: a.options.SessionProof,
 	}
 	if a.options.Claims {
-		request.Operation = api.Operation_OPERATION_LEASE_CLAIM
+		request.Operation, request.Value = api.Operation_OPERATION_LEASE_CLAIM, nil // The lease keeps its value.
 	}
 	if a.options.Waits {
 		request.Operation = api.Operation_OPERATION_LOCK_ENQUEUE

@@ -211,5 +211,5 @@ func (l *Lease) end(cause error) {
 	l.manager.calls.Cancel(l.renewal, cause)
 }
 
-// Detach ends the handle with ErrClosed, and sends nothing. The lease lasts until its TTL ends or its token releases it.
+// Detach ends the handle with ErrClosed, and sends nothing. The lease lasts until its TTL or its session ends, or its token releases it.
 func (l *Lease) Detach() { l.endWith(failure.ErrClosed) }

@@ -11,46 +11,6 @@ import (
 	"github.com/epochkv/epochkv/internal/clientcore/failure"
 )
 
-// leaseIndex holds a client's live handles by the hash of their key, so that any answer that shows the end of a lease
-// ends its handle.
-type leaseIndex map[uint64]leaseList
-
-// leaseList links the handles with one hash through Lease.next, newest first.
-type leaseList struct {
-	first *Lease
-	// soleToken is the token of first if that is the only handle, and otherwise 0. Most answers thus load no handle.
-	soleToken uint64
-}
-
-func (x leaseIndex) add(lease *Lease) {
-	hash := xxh3.Hash(lease.key)
-	lease.next = x[hash].first
-	x.storeList(hash, lease)
-}
-
-func (x leaseIndex) remove(lease *Lease) {
-	hash := xxh3.Hash(lease.key)
-	first := x[hash].first
-	for link := &first; *link != nil; link = &(*link).next {
-		if *link == lease {
-			*link, lease.next = lease.next, nil
-			break
-		}
-	}
-	x.storeList(hash, first)
-}
-
-func (x leaseIndex) storeList(hash uint64, first *Lease) {
-	switch {
-	case first == nil:
-		delete(x, hash)
-	case first.next == nil:
-		x[hash] = leaseList{first: first, soleToken: first.token}
-	default:
-		x[hash] = leaseList{first: first}
-	}
-}
-
 // endReleased ends the handles whose leases request can free by their tokens. Its answer would come too late, because
 // the next holder's can precede it.
 func (x leaseIndex) endReleased(request *api.Request) (hasEnded bool) {
@@ -58,11 +18,10 @@ func (x leaseIndex) endReleased(request *api.Request) (hasEnded bool) {
 		if token == 0 || !api.IsRelease(operation) {
 			return
 		}
-		for lease := x[xxh3.Hash(key)].first; lease != nil; lease = lease.next {
-			if lease.token == token && bytes.Equal(lease.key, key) && cmp.Or(request.ClusterId, lease.clusterID) == lease.clusterID {
+		for _, lease := range x.findByToken(key, token) {
+			if cmp.Or(request.ClusterId, lease.clusterID) == lease.clusterID {
 				lease.endWith(failure.ErrLeaseReleased)
 				hasEnded = true
-				return
 			}
 		}
 	}
@@ -154,25 +113,16 @@ func (x leaseIndex) observeTransaction(operations []*api.TransactionOperation, r
 // observeState ends the handles that began before version and lack token, which is that of key at version, or 0.
 // It shows nothing about the holders of a shared key.
 func (x leaseIndex) observeState(key []byte, version, token uint64) {
-	if list := x[xxh3.Hash(key)]; list.first == nil || token != 0 && token == list.soleToken {
-		return
+	if list := x[xxh3.Hash(key)]; list.first != nil && (token == 0 || token != list.soleToken) {
+		endAllAsLost(appendMatches(nil, list.first, key, func(lease *Lease) bool { return lease.token < version && lease.token != token }))
 	}
-	x.endMatching(key, func(lease *Lease) bool { return lease.token < version && lease.token != token && !lease.isShared })
 }
 
-func (x leaseIndex) endToken(key []byte, token uint64) {
-	x.endMatching(key, func(lease *Lease) bool { return lease.token == token })
-}
+func (x leaseIndex) endToken(key []byte, token uint64) { endAllAsLost(x.findByToken(key, token)) }
 
-func (x leaseIndex) endMatching(key []byte, isLost func(*Lease) bool) {
-	hash := xxh3.Hash(key)
-	for lease := x[hash].first; lease != nil; {
-		if bytes.Equal(lease.key, key) && isLost(lease) {
-			lease.endAsLost() // It removes the handle from the index.
-			lease = x[hash].first
-		} else {
-			lease = lease.next
-		}
+func endAllAsLost(handles []*Lease) {
+	for _, lease := range handles {
+		lease.endAsLost()
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // measureRenewalAnswer returns the least time that the index needs for an answer, with readerCount handles of its key.
@@ -24,8 +23,7 @@ func measureRenewalAnswer(readerCount int) time.Duration {
 }
 
 func TestRenewalOfAReadLockVisitsNoOtherReader(t *testing.T) {
-	issue := xfail.Mark(t)
 	if few, many := measureRenewalAnswer(10), measureRenewalAnswer(50_000); many > 20*few {
-		issue.Errorf("an answer takes %v with 50,000 readers of its key and %v with 10, expected about the same", many, few)
+		t.Errorf("an answer takes %v with 50,000 readers of its key and %v with 10, expected about the same", many, few)
 	}
 }
