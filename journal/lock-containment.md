@@ -1,5 +1,7 @@
 # Letting the kernel end the descendants of `lock`'s command
 
+Tracing is [no longer the default](lock-without-tracing.md).
+
 ## The problem
 
 [The supervisor](lock-supervision.md) ended the descendants with signals. That fails if it is dead, or may not signal them.

@@ -2,9 +2,13 @@ package cli_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestFirstProcessOfANamespaceDiesOfItsCrash(t *testing.T) {
@@ -52,5 +56,28 @@ func TestSignalToEachProcessOfLockReachesTheCommand(t *testing.T) {
 			sendSignal(t, pids[name], syscall.SIGTERM)
 		}
 		process.expectExit(t, 128+int(syscall.SIGTERM), "")
+	}
+}
+
+func TestQuitSignalInTheFirstMillisecondsGivesItsStatus(t *testing.T) {
+	s := newShell(t)
+	s.run(0, "", "lease", "acquire", "k", "--holder", "other", "--ttl", "1h")
+	issue, directory := xfail.MarkIntermittent(t), t.TempDir()
+	executable, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for delay := time.Duration(0); delay < 4*time.Millisecond; delay += 200 * time.Microsecond {
+		command := exec.CommandContext(t.Context(), executable, "lock", "k", "--wait", "5s", "--", "true")
+		command.Env, command.Dir = s.getLockEnvironment(), directory // It receives any core dumps.
+		if err := command.Start(); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(delay)
+		sendSignal(t, command.Process.Pid, syscall.SIGQUIT)
+		if err := command.Wait(); command.ProcessState.ExitCode() == 2 {
+			issue.Errorf("SIGQUIT after %v: %v, expected status 131", delay, err)
+			return
+		}
 	}
 }

@@ -42,3 +42,6 @@ process that writes `cgroup.kill`. A process group as the sockets' owner would i
 Both open cases are fixed: [the kernel now kills the descendants](../lock-containment.md), through the two mechanisms that were rejected
 above. Their price is the setuid programs of an unprivileged `lock`, which gain no privilege. The search and the socket pairs are deleted.
 `TestDescendantsEndIfLockAndItsSupervisorAreKilled` passes, and `TestDescendantThatLockMayNotSignalEndsBeforeNextHolder` covers another user.
+
+Tracing changed commands, so [the socket pairs have returned](../lock-without-tracing.md), with a filter that reports new processes. That entry lists what survives now.
+They also cover a process with `CLONE_UNTRACED` from the next scan on: `TestKernelKillsADescendantThatWasCreatedUntraced`.

@@ -58,11 +58,15 @@ The kernel discards an ignored signal only for an untraced thread, and `PTRACE_O
 at the end of each call, and a seccomp filter that selects the writes cannot be removed, and needs `no_new_privs` or root. Neither was built.
 `--containment namespace` has no such signals.
 
-## Still open
+## Still open under `trace`
 
 - `EINTR`, other calls such as `writev`, and architectures other than amd64.
 - Several threads, as above.
 
 ## Tests
 
-`TestOnlyAHandledSignalShortensATracedWrite`. `TestIgnoredSignalDoesNotInterruptATracedReadWithATimeout` is an expected failure.
+`TestOnlyAHandledSignalShortensAWrite`. `TestIgnoredSignalDoesNotInterruptATracedReadWithATimeout` is an expected failure.
+
+## Outcome
+
+The default [no longer traces](../lock-without-tracing.md), and has neither short writes nor `EINTR`: `TestIgnoredSignalDoesNotInterruptAReadWithATimeout`.
