@@ -4,7 +4,7 @@ import "time"
 
 // The lowest and the highest version of the native protocol that this release speaks, as Hello carries them.
 const (
-	ProtocolVersion    = 2
+	ProtocolVersion    = 3
 	MaxProtocolVersion = 3
 )
 

@@ -37,8 +37,9 @@ func (r *rollout) requireRollingUpgradeFails(t *testing.T, servers []process, re
 	}
 }
 
-// testMigration upgrades a cluster of old, a release before previous. That needs a stop of all processes.
-func testMigration(t *testing.T, old, previous, current programs) {
+// testMigration upgrades a cluster of old, a release before the previous one. That needs a stop of all processes.
+// next is the release after old.
+func testMigration(t *testing.T, old, next, current programs) {
 	const keyCount = 20
 	r := &rollout{cluster: startCustomCluster(t, old.getPath("epochkv"), nil)}
 	for index := range keyCount {
@@ -46,10 +47,10 @@ func testMigration(t *testing.T, old, previous, current programs) {
 	}
 	servers := r.listServers()
 	r.requireRollingUpgradeFails(t, servers, old, current)
-	// The previous release does not help while the cluster version has not risen.
+	// The next release does not help while the cluster version has not risen.
 	for index := range r.controllers {
 		stopServer(t, servers[index])
-		startServer(t, &servers[index], previous.getPath("epochkv"))
+		startServer(t, &servers[index], next.getPath("epochkv"))
 		r.waitUntilHealthy(t)
 	}
 	r.requireRollingUpgradeFails(t, servers, old, current)
@@ -72,12 +73,11 @@ func testMigration(t *testing.T, old, previous, current programs) {
 	stopServer(t, node)
 	requireSuccess(t, os.RemoveAll(node.DataDirectory))
 	requireServerExit(t, node, old, "upgrade it")
-	if old.clusterVersion == 1 {
-		r.requireRejection(t, "upgrade the program", "status")
-	}
+	r.requireRejection(t, "upgrade the program", "status")
+	r.requireRejection(t, "upgrade the program", "put", "key", "value")
 }
 
-// testUpgradeThroughPreviousRelease upgrades a cluster of old in two rolling upgrades. Its logs start below version 3.
+// testUpgradeThroughPreviousRelease upgrades a cluster of old in two rolling upgrades. Its logs start below the previous cluster version.
 func testUpgradeThroughPreviousRelease(t *testing.T, old, previous, current programs) {
 	r := &rollout{cluster: startCustomCluster(t, old.getPath("epochkv"), nil)}
 	requireSuccess(t, r.Run(t.Context(), nil, "put", "key", "value"))

@@ -29,11 +29,12 @@ var releaseCommits = map[int]string{
 	1: "c0cf13ac2f9d17d7762d6a78d57e8dd94305088d", // 0.1.0
 	2: "af0bca72448f4b273a76ecdcae65be66c8e2662c", // 0.2.0
 	3: "53f6f53382fee468d9009d075c8fca22dba53a7d", // 0.3.0
+	4: "403bccfe56ee7cd94ed840dba5d9ef7b405eeabf", // 0.4.0
 }
 
 const (
 	// previousClusterVersion is that of the only release from which a rolling upgrade starts.
-	previousClusterVersion = 3
+	previousClusterVersion = 4
 	currentClusterVersion  = 5
 )
 
@@ -168,20 +169,22 @@ func TestRollingUpgradeAndDowngradeFailNoRequest(t *testing.T) {
 	t.Setenv("EPOCHKV_UNSAFE_VOLATILE_STORAGE", "true") // An earlier "dev" does not pass that flag.
 	previous, current := buildRelease(t, previousClusterVersion), programs{"..", t.TempDir(), currentClusterVersion}
 	requireSuccess(t, os.Symlink(os.Getenv("EPOCHKV"), current.getPath("epochkv")))
-	// The previous recorder has its own native client, of protocol version 1, for its requests under old epochs.
-	runProgram(t, "cp", "access/native.go", filepath.Join(previous.source, "audit", "access"))
+	// The previous recorder has its own native client, of protocol version 2, for its requests under old epochs.
+	runProgram(t, "sed", "-i", "s/ProtocolVersion: 2/ProtocolVersion: 3/", filepath.Join(previous.source, "audit", "access", "native.go"))
 	for _, release := range []programs{previous, current} {
 		release.build(t, "./audit", "./audit/"+mainJobDirectory)
 	}
 	t.Run("main job", func(t *testing.T) { testMainJob(t, previous, current) })
 	t.Run("recorded clients", func(t *testing.T) { testRecordedClients(t, previous, current) })
 	t.Run("snapshots", func(t *testing.T) { testSnapshotsBetweenVersions(t, previous, current) })
-	for clusterVersion := 1; clusterVersion < previousClusterVersion; clusterVersion++ {
-		t.Run(fmt.Sprint("from version ", clusterVersion), func(t *testing.T) {
-			old := buildRelease(t, clusterVersion)
-			t.Run("migration", func(t *testing.T) { testMigration(t, old, previous, current) })
-			t.Run("through 0.3.0", func(t *testing.T) { testUpgradeThroughPreviousRelease(t, old, previous, current) })
-		})
+	next := previous
+	for clusterVersion := previousClusterVersion - 1; clusterVersion >= 1; clusterVersion-- {
+		old := buildRelease(t, clusterVersion)
+		t.Run(fmt.Sprint("migration from version ", clusterVersion), func(t *testing.T) { testMigration(t, old, next, current) })
+		if clusterVersion == previousClusterVersion-1 {
+			t.Run("through the previous release", func(t *testing.T) { testUpgradeThroughPreviousRelease(t, old, previous, current) })
+		}
+		next = old
 	}
 }
 
@@ -264,12 +267,8 @@ func startMainJob(t *testing.T, command *exec.Cmd) (finish func()) {
 // testMainJob upgrades with default flags, under the previous Go and Python clients and the current Go client.
 func testMainJob(t *testing.T, previous, current programs) {
 	r := &rollout{cluster: startCustomCluster(t, previous.getPath("epochkv"), nil, "--nodes=4")}
-	var httpAddresses []string
-	for _, node := range r.nodes {
-		httpAddresses = append(httpAddresses, node.HTTPAddress)
-	}
 	python := exec.CommandContext(t.Context(), cmp.Or(os.Getenv("PYTHON"), "python3"),
-		filepath.Join(mainJobDirectory, "main.py"), strings.Join(httpAddresses, ","))
+		filepath.Join(mainJobDirectory, "main.py"), strings.Join(r.Endpoints, ","))
 	python.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(previous.source, "python", "src"))
 	defer startMainJob(t, python)()
 	for _, release := range []programs{previous, current} {
@@ -280,9 +279,8 @@ func testMainJob(t *testing.T, previous, current programs) {
 	r.restartServers(t, servers, current) // Each reads files that hold both formats.
 }
 
-// testRecordedClients upgrades under every interface of the previous release. Its HTTP and gRPC writes have no permits.
+// testRecordedClients upgrades under every interface of the previous release.
 func testRecordedClients(t *testing.T, previous, current programs) {
-	t.Setenv("EPOCHKV_ALLOW_UNORDERED_WRITES", "true")
 	r := &rollout{cluster: startCustomCluster(t, previous.getPath("epochkv"), nil, "--nodes=4")}
 	servers := r.listServers()
 	r.checkTrace(t, r.recordClients(t, previous, func() { r.upgradeWithRollback(t, servers, previous, current) }))

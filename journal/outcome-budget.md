@@ -41,5 +41,5 @@ These are [documented limits](../docs/reference/limits.md#quotas), and no longer
 
 ## The reserve during an upgrade
 
-The log cannot carry the reserve below cluster version 4, and an owner of 0.3.0 states it in no message. So replicas estimate it as in 0.3.0, but only at that version (`node/reserve_estimate.go`).
+The log cannot carry the reserve below cluster version 4, and an owner of 0.3.0 states it in no message. So replicas estimate it as in 0.3.0, but only at that version. That code went when [version 3 stopped serving](oldest-supported-release.md).
 Giving a new owner no reserve would have been shorter, but would reject every renewal that enlarges its value after each restart of a rolling upgrade.

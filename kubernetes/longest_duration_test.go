@@ -9,7 +9,6 @@ import (
 	"time"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
-	"k8s.io/client-go/tools/leaderelection/resourcelock"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/epochkvtest"
@@ -68,25 +67,5 @@ func TestFenceIsInThePartitionOfAKeyThatCannotBeATag(t *testing.T) {
 		if !sharesFencePartition(t, electionKey) {
 			issue.Errorf("the fence of %.40q has another hash, expected the same", electionKey)
 		}
-	}
-}
-
-func TestCandidateWaitsForADeletedLeaderThatRaisedNoFence(t *testing.T) {
-	issue := xfail.Mark(t)
-	store, source := epochkvtest.Start(t).Client, &offsetSource{}
-	// Like an adapter before 0.3.0, this starts a term without the fence of its duration.
-	check(t, kubernetes.NewLock(store, key, "a").CreateWithoutDelay(t.Context(), newLeaderRecord()))
-	_, err := store.Delete(t.Context(), key)
-	check(t, err)
-	candidate, record := kubernetes.NewLock(store, key, "b"), resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 60}
-	candidate.SetClockSource(source)
-	if err := tryAcquire(t, candidate, record); !apierrors.IsConflict(err) {
-		t.Fatalf("creation of the placeholder: error %v, expected Conflict", err)
-	}
-	source.offset = 2 * time.Minute
-	if err := tryAcquire(t, candidate, record); err == nil {
-		issue.Errorf("the candidate leads %v into the deleted leader's lease of 1h, expected Conflict", source.offset)
-	} else if !apierrors.IsConflict(err) {
-		t.Errorf("acquisition: error %v, expected Conflict", err)
 	}
 }

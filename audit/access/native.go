@@ -80,7 +80,7 @@ func exchangeFrames(ctx context.Context, address string, request *api.Request) (
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	request.CallId = 1
 	var frames []byte
-	for _, message := range []proto.Message{&api.Hello{ProtocolVersion: 2}, request} {
+	for _, message := range []proto.Message{&api.Hello{ProtocolVersion: 3}, request} {
 		frames = binary.BigEndian.AppendUint32(frames, uint32(proto.Size(message)))
 		if frames, err = (proto.MarshalOptions{}).MarshalAppend(frames, message); err != nil {
 			return nil, err

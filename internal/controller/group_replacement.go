@@ -180,7 +180,7 @@ func (m *Member) newRecoveryGenesis(latest groupID) (genesis *wire.Genesis, wait
 			slices.Sorted(maps.Keys(clusterIDs)), m.config.Name)
 	case version < ids.ClusterVersion4:
 		return nil, "", errors.New("the nodes are below cluster version 4, so they do not store the controller's state: " +
-			"take a backup, and restore it into a new cluster")
+			"while they run their earlier release, take a backup with its command, and restore it into a new cluster")
 	case version > ids.MaxClusterVersion:
 		return nil, "", fmt.Errorf("the cluster has version %d, which controller %q does not support: upgrade it", version, m.config.Name)
 	}

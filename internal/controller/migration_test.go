@@ -11,14 +11,14 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// upgradeMember stops the last member. The others then seem to be of 0.3.0.
+// upgradeMember stops the last member. The others then seem to be of 0.4.0.
 func (c *testCluster) upgradeMember(raisedIndex uint64) *testHost {
 	upgraded := c.hosts[len(c.hosts)-1]
 	upgraded.kill()
 	upgraded.raisedIndex = raisedIndex
 	c.rewriteMessage = func(from *testHost, message *wire.ConsensusMessage) {
 		if from != upgraded {
-			message.MaxClusterVersion = uint32(ids.ClusterVersion3)
+			message.MaxClusterVersion = uint32(ids.ClusterVersion4)
 		}
 	}
 	return upgraded

@@ -8,11 +8,11 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// announceOldVersion makes the messages of h look like those of release 0.3.0.
+// announceOldVersion makes the messages of h look like those of release 0.4.0.
 func (h *testHost) announceOldVersion() {
 	h.cluster.rewriteMessage = func(from *testHost, message *wire.ConsensusMessage) {
 		if from == h {
-			message.MaxClusterVersion = uint32(ids.ClusterVersion3)
+			message.MaxClusterVersion = uint32(ids.ClusterVersion4)
 		}
 	}
 }

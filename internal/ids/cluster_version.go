@@ -17,9 +17,9 @@ const (
 	ClusterVersion5 ClusterVersion = 5
 
 	// MinClusterVersion is the lowest version at which this binary serves. It migrates a cluster that is below it.
-	MinClusterVersion = ClusterVersion3
+	MinClusterVersion = ClusterVersion4
 	// MinMigratorVersion is the lowest MaxClusterVersion of a binary that never serves below MinClusterVersion.
-	MinMigratorVersion = ClusterVersion4
+	MinMigratorVersion = ClusterVersion5
 	// MaxClusterVersion is the highest version that this binary supports, and the version of a new cluster.
 	MaxClusterVersion = ClusterVersion5
 )
@@ -28,8 +28,8 @@ const (
 const Release = "0.4.0"
 
 // OldestSupportedRelease is the first release that supports MinClusterVersion.
-const OldestSupportedRelease = "0.3.0"
+const OldestSupportedRelease = "0.4.0"
 
 // MigrationRemedy is the advice for a process that has met an earlier release in a cluster below MinClusterVersion.
 const MigrationRemedy = "stop every node and controller member, and then start them all with this release; " +
-	"or upgrade them one at a time to " + OldestSupportedRelease + " first, and wait until `epochkv status` shows version 3"
+	"or upgrade them one at a time through each release up to " + OldestSupportedRelease + ", and wait until `epochkv status` shows version 4"

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 )
 
 // callOwner returns the response of owner to a copy of request.
@@ -58,24 +57,13 @@ func TestRepetitionAfterARestoreAppliesOnce(t *testing.T) {
 }
 
 // Only a command of 0.4.0 or later states lease_delay_ms, and takes its floor from the controller.
-func TestVersionRaiseNeedsACurrentCommandAndClusterVersion4(t *testing.T) {
-	for _, test := range []struct {
-		clusterVersion ids.ClusterVersion
-		leaseDelayMs   *uint64
-		isAccepted     bool
-	}{
-		{ids.ClusterVersion3, nil, false}, {ids.ClusterVersion3, new(uint64), false},
-		{ids.ClusterVersion4, nil, false}, {ids.ClusterVersion4, new(uint64), true},
-	} {
-		c := newCluster(t)
-		c.clusterVersion = uint32(test.clusterVersion)
-		c.notify(c.machines)
-		c.settle(c.machines, settleDuration)
-		request := &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1 << 50, LeaseDelayMs: test.leaseDelayMs}
+func TestVersionRaiseNeedsACurrentCommand(t *testing.T) {
+	for _, leaseDelayMs := range []*uint64{nil, new(uint64)} {
+		c, isAccepted := newCluster(t), leaseDelayMs != nil
+		request := &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1 << 50, LeaseDelayMs: leaseDelayMs}
 		response := c.callOwner(c.machines[0], request)
-		if (response.Version > request.AfterVersion) != test.isAccepted || strings.Contains(response.Message, "upgrade") == test.isAccepted {
-			t.Errorf("cluster version %d, request {%v}: response {%v}, expected accepted=%t, or the upgrade",
-				test.clusterVersion, request, response, test.isAccepted)
+		if (response.Version > request.AfterVersion) != isAccepted || strings.Contains(response.Message, "upgrade") == isAccepted {
+			t.Errorf("request {%v}: response {%v}, expected accepted=%t, or the upgrade", request, response, isAccepted)
 		}
 	}
 }

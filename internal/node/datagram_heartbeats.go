@@ -43,7 +43,7 @@ func (p *peer) isCongested(now time.Duration) bool {
 func (d *failureDetector) sendDueDatagram(p *peer, now time.Duration) {
 	exchange, isStalled := &p.heartbeats, p.isLinkStalled(now)
 	isProbeDue := now >= exchange.probeDueAt
-	if !isStalled && !exchange.isEchoDue && !isProbeDue || !p.isAddressable() || d.clusterVersion < ids.ClusterVersion4 {
+	if !isStalled && !exchange.isEchoDue && !isProbeDue || !p.isAddressable() {
 		return
 	}
 	interval, hasRecentLoss := probeInterval, now < d.lossExpiresAt && p.isReachable && !p.timer.quality.hasQueue

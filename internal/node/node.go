@@ -48,8 +48,6 @@ type Node struct {
 	// doubt is the controller's, as the node has last learned it.
 	doubt          uint64
 	incidentWindow incidentWindow
-	// unversionedReply is a successful RegisterReply without a cluster version, or nil.
-	unversionedReply *wire.Envelope
 
 	isStopping       bool
 	shutdown         shutdownState

@@ -39,8 +39,6 @@ type partition struct {
 	hasRestoredPromise bool
 	// hasCaughtUp is set once this process has served, or has reached an owner's commit index.
 	hasCaughtUp bool
-	// reserveIndex is a committed index from the last time at which the store lagged. Only updateReserve needs it.
-	reserveIndex ids.LogIndex
 	// serving is nil unless the node serves the partition.
 	serving *ownerState
 	// replicaReads is nil unless the node has recently accepted a read as a replica.

@@ -100,7 +100,6 @@ func (s *shard) handleReplicationItems(from ids.Node, message *wire.PeerMessage)
 			return fmt.Errorf("append for partition %d from node %d: %w", p.id, from, err)
 		}
 		p.trackCatchUp(item)
-		p.resetReserveIfBehind(item)
 		if item.HashIndex != 0 && ids.Epoch(item.Epoch) == p.copy.Log().Last().Epoch {
 			p.expectStateHash(ids.LogIndex(item.HashIndex), item.StateHash)
 		}

@@ -61,7 +61,9 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 	}
 	r.hasPeerOverQuota = slices.ContainsFunc(n.peers.detector.shared, (*peer).blocksGrowth)
 	for _, p := range n.partitions.partitionList {
-		p.updateReserve(n.mayGrow(p.info))
+		if p.serving != nil && !p.store.IsSplitting() { // The replicas learn of the reserve from the log.
+			p.store.SetMayGrow(n.mayGrow(p.info))
+		}
 	}
 }
 

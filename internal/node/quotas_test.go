@@ -138,14 +138,7 @@ func TestBackupSnapshotTakesNoQuotaAndIsBounded(t *testing.T) {
 }
 
 func TestNewOwnerHasNoFurtherReserve(t *testing.T) {
-	checkReserveOfNewOwner(t, newCurrentCluster(t))
-}
-
-func TestNewOwnerHasNoFurtherReserveAtClusterVersion3(t *testing.T) {
-	checkReserveOfNewOwner(t, newCluster(t))
-}
-
-func checkReserveOfNewOwner(t *testing.T, c *cluster) {
+	c := newCurrentCluster(t)
 	call := func(owner *machine, request *api.Request, expected api.Status) *api.Response {
 		t.Helper()
 		sent := c.sendRequest(owner, request, "call")
@@ -176,16 +169,8 @@ func checkReserveOfNewOwner(t *testing.T, c *cluster) {
 }
 
 func TestReplicaThatCatchesUpAboveAQuotaHasTheReserve(t *testing.T) {
-	checkReserveAfterCatchUp(t, newCurrentCluster)
-}
-
-func TestReplicaThatCatchesUpAboveAQuotaHasTheReserveAtClusterVersion3(t *testing.T) {
-	checkReserveAfterCatchUp(t, func(t *testing.T) *cluster { return newCluster(t) })
-}
-
-func checkReserveAfterCatchUp(t *testing.T, startCluster func(*testing.T) *cluster) {
 	for _, isRestarted := range []bool{false, true} {
-		c := startCluster(t)
+		c := newCurrentCluster(t)
 		owner, absent := c.machines[0], c.machines[2]
 		lease := c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("lease")}, "acquire")
 		c.settle(c.machines, settleDuration)

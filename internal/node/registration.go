@@ -43,9 +43,6 @@ func (n *Node) handleBeforeRegistration(envelope *wire.Envelope) {
 	if hint != nil && (clusterID == n.clusterID || n.clusterID == 0 && !hint.IsUnsolicited) {
 		n.controller.handleLeaderHint(hint)
 	}
-	if n.unversionedReply != nil && envelope.MapUpdate != nil && clusterID == n.unversionedReply.ClusterId {
-		n.completeUnversionedRegistration(envelope.MapUpdate)
-	}
 	if reply == nil || reply.Nonce != n.config.Nonce {
 		return
 	}
@@ -57,29 +54,12 @@ func (n *Node) handleBeforeRegistration(envelope *wire.Envelope) {
 	case reply.Challenge != 0:
 		l := &n.controller
 		l.challenge, l.isAwaitingAnswer, l.isReportDue = max(l.challenge, reply.Challenge), false, true
-	case reply.ClusterVersion == 0:
-		n.unversionedReply = &wire.Envelope{ClusterId: clusterID, RegisterReply: reply}
+	case ids.ClusterVersion(reply.ClusterVersion) < ids.MinClusterVersion: // Releases up to 0.3.0 send 0.
+		n.stop(host.NewPermanentError("the cluster version is below %d, and the controller runs an earlier release: %s",
+			ids.MinClusterVersion, ids.MigrationRemedy))
 	default:
 		n.registry.admitGeneration(envelope.GroupGeneration)
 		n.completeRegistration(clusterID, reply)
-	}
-}
-
-// completeUnversionedRegistration takes the cluster version from update, since the RegisterReply of an earlier release
-// lacks it. Below ids.MinClusterVersion, the node stops before its first write.
-func (n *Node) completeUnversionedRegistration(update *wire.MapUpdate) {
-	clusterID, reply := n.unversionedReply.ClusterId, n.unversionedReply.RegisterReply
-	if update.IsQueryReply || update.Revision < reply.Incarnation {
-		return
-	}
-	if version := max(ids.ClusterVersion(update.ClusterVersion), ids.ClusterVersion1); version < ids.MinClusterVersion {
-		n.stop(host.NewPermanentError("the cluster has version %d, and its controller runs an earlier release: %s",
-			version, ids.MigrationRemedy))
-		return
-	}
-	n.completeRegistration(clusterID, reply)
-	if err := n.handleMapUpdate(update); err != nil {
-		n.logger.Warn("discarded an invalid map update", "error", err)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 func TestNodeRegistersWithAnEarlierControllerOnlyFromTheMinimumVersion(t *testing.T) {
-	for _, version := range []ids.ClusterVersion{0, ids.ClusterVersion2, ids.ClusterVersion3} {
+	for _, version := range []ids.ClusterVersion{0, ids.ClusterVersion3, ids.ClusterVersion4} {
 		c := newCluster(t)
 		c.isEarlierRelease, c.clusterVersion = true, uint32(version)
 		m := c.machines[1]

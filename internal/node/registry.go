@@ -79,15 +79,19 @@ func (n *Node) collectPeers() {
 	}
 }
 
-// getKnownClusterVersion includes the version that an earlier process has logged.
+// getKnownClusterVersion includes the version that an earlier process has logged. Before the registration it is only
+// that one, and so 0 for a data directory that needs the migration and holds no registry.
 func (n *Node) getKnownClusterVersion() ids.ClusterVersion {
+	if n.incarnation == 0 {
+		return n.registry.loggedVersion
+	}
 	return max(n.clusterVersion, n.registry.loggedVersion)
 }
 
-// encodeRegistry returns nil below cluster version 4.
+// encodeRegistry returns nil if the data directory has no registry, and the node has not registered.
 func (n *Node) encodeRegistry() *wire.StoredRegistry {
 	r, version := &n.registry, n.getKnownClusterVersion()
-	if version < ids.ClusterVersion4 {
+	if version == 0 {
 		return nil
 	}
 	encoded := &wire.StoredRegistry{Own: r.own, GroupGeneration: r.groupGeneration, ClusterVersion: uint32(version)}
@@ -100,7 +104,7 @@ func (n *Node) encodeRegistry() *wire.StoredRegistry {
 // logRegistryIfChanged appends the registry, unless the disk has no room.
 func (n *Node) logRegistryIfChanged() {
 	r, version := &n.registry, n.getKnownClusterVersion()
-	if version >= ids.ClusterVersion4 && (r.hasChanged || version > r.loggedVersion) && !n.resources.disk.isBlocking() {
+	if version != 0 && (r.hasChanged || version > r.loggedVersion) && !n.resources.disk.isBlocking() {
 		r.hasChanged, r.loggedVersion = false, version
 		n.log.appendRecord(&wire.LogRecord{Registry: n.encodeRegistry()})
 	}

@@ -18,7 +18,7 @@ import (
 func (n *Node) selectRelayPeer(now time.Duration) {
 	l := &n.controller
 	l.isDirect = !l.isSilent(now) && !l.needsRelay() && l.target != l.relayPeer
-	if l.target == l.relayPeer || n.clusterVersion < ids.ClusterVersion4 || !l.needsRelay() {
+	if l.target == l.relayPeer || !l.needsRelay() {
 		return
 	}
 	l.relayPeer = ""

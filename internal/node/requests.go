@@ -55,8 +55,8 @@ func (s *shard) HandleRequest(connection host.Connection, caller host.Caller, pa
 			return nil
 		}
 	}
-	if caller == nil || s.clusterVersion < ids.ClusterVersion4 {
-		request.Actor = "" // Nothing proves it, or an owner of release 0.3.0 would reject it.
+	if caller == nil {
+		request.Actor = "" // Nothing proves it.
 	}
 	needsNode := !s.isRegistered() || request.ClusterId != s.clusterID ||
 		request.Operation == api.Operation_OPERATION_ADMIN || request.Operation == api.Operation_OPERATION_STREAM
@@ -154,11 +154,6 @@ func (s *shard) serveRequest(source replyAddress, request *api.Request) bool {
 	}
 	if p.serving == nil {
 		p.queueReplicaRead(source, request)
-		return true
-	}
-	if request.Operation == api.Operation_OPERATION_RAISE_VERSION && s.clusterVersion < ids.ClusterVersion4 {
-		s.responder.rejectRequest(source, request, api.Status_STATUS_INVALID,
-			"a restore needs cluster version 4: upgrade every server to release 0.4.0 or later")
 		return true
 	}
 	if request.Operation == api.Operation_OPERATION_GET {

@@ -56,7 +56,7 @@ type cluster struct {
 	mapBackup      []*wire.PartitionInfo
 	lostNodes      []uint32
 	clusterVersion uint32
-	// isEarlierRelease makes the controller omit the cluster version from a RegisterReply.
+	// isEarlierRelease lets the cluster version in a RegisterReply be below ids.MinClusterVersion.
 	isEarlierRelease bool
 
 	// inFlight holds the undelivered messages, and sent all messages. marks holds named lengths of sent.

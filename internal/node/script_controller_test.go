@@ -16,7 +16,7 @@ import (
 func (c *cluster) register(m *machine) {
 	c.revision++
 	reply := &wire.RegisterReply{Node: m.number, Incarnation: c.revision, PreviousIncarnation: m.incarnation, RootCount: uint32(layout)}
-	if m.incarnation = c.revision; !c.isEarlierRelease {
+	if m.incarnation, reply.ClusterVersion = c.revision, c.clusterVersion; !c.isEarlierRelease {
 		reply.ClusterVersion = max(c.clusterVersion, uint32(ids.MinClusterVersion))
 	}
 	m.receive(encodeMessage(c.t, &wire.Envelope{ClusterId: clusterID, RegisterReply: reply}))

@@ -12,8 +12,11 @@ import (
 // MaxHelloBytes bounds the payload of a connection's first frame.
 const MaxHelloBytes = 1024
 
-// getMinVersion returns the lowest protocol version of a connection. Members still speak version 1, which only lacks the
-// greeting, so that a process beside one of release 0.1.0 learns that it must exit.
+// MinGreetingVersion is the first protocol version that has a greeting.
+const MinGreetingVersion = 2
+
+// getMinVersion returns the lowest protocol version of a connection. Members speak every version, so that a process
+// beside one of a release before ids.OldestSupportedRelease learns that it must exit.
 func getMinVersion(memberName string) uint32 {
 	if memberName != "" {
 		return 1

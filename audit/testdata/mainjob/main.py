@@ -1,4 +1,4 @@
-"""The program main.go for the Python client. Its argument is the list of gRPC addresses."""
+"""The program main.go for the Python client. Its argument is the list of endpoints."""
 
 import itertools
 import os

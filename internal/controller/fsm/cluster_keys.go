@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -20,7 +19,7 @@ func (l *leader) exchangeClusterKeys(report *wire.Report) []*wire.ClusterKey {
 	trusted := l.authorities.List(now)
 	l.clusterKeys.Merge(report.ClusterKeys, trusted, now)
 	report.ClusterKeys = nil
-	if l.ClusterVersion >= ids.ClusterVersion4 && l.policy.KeySource != nil && (!l.clusterKeys.IsEmpty() || !l.awaitsReport()) {
+	if l.policy.KeySource != nil && (!l.clusterKeys.IsEmpty() || !l.awaitsReport()) {
 		l.clusterKeys.RotateIfDue(l.policy.KeySource, trusted, now)
 	}
 	return l.clusterKeys.Export(now)

@@ -24,16 +24,15 @@ func (m *Machine) RaiseClusterVersion(groupVersion ids.ClusterVersion) {
 			version = min(version, m.leader.getSupportedVersion(n))
 		}
 	}
-	if version <= m.ClusterVersion || m.HasFrozenPartition() || !m.leader.planner.ReplaceOldOutliers() {
-		return
+	if obstacle, _ := m.findMigrationObstacle(); version > m.ClusterVersion && obstacle == "" {
+		m.leader.proposeClusterVersion(version)
 	}
-	m.leader.proposeClusterVersion(version)
 }
 
 // observeClusterVersion repeats a lost raise of the cluster version, which summary shows. Every process supported it.
 func (l *leader) observeClusterVersion(summary *wire.ClusterSummary) {
 	version := min(ids.ClusterVersion(summary.GetClusterVersion()), ids.MaxClusterVersion)
-	if version > max(l.ClusterVersion, ids.MinClusterVersion) && !l.planner.Proposer.IsVersionProposed {
+	if version > l.ClusterVersion && version >= ids.MinClusterVersion && !l.planner.Proposer.IsVersionProposed {
 		l.proposeClusterVersion(version)
 		// The election could not raise a doubt below that version.
 		l.planner.Proposer.GetCommand().RaisesDoubt = version >= ids.ClusterVersion5

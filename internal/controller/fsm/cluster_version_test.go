@@ -10,9 +10,9 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// newVersion3Cluster returns a cluster with one partition, whose nodes are of release 0.3.0.
-func newVersion3Cluster(t *testing.T, nodeCount int) *modelCluster {
-	return newCluster(t, clusterShape{nodeCount: nodeCount, rackCount: nodeCount, partitionCount: 1, version: ids.ClusterVersion3})
+// newVersion4Cluster returns a cluster with one partition, whose nodes are of release 0.4.0.
+func newVersion4Cluster(t *testing.T, nodeCount int) *modelCluster {
+	return newCluster(t, clusterShape{nodeCount: nodeCount, rackCount: nodeCount, partitionCount: 1, version: ids.ClusterVersion4})
 }
 
 func (c *modelCluster) restartWithVersion(version ids.ClusterVersion, nodes ...*modelNode) {
@@ -33,36 +33,36 @@ func (c *modelCluster) expectVersionAfterRaise(groupVersion, expected ids.Cluste
 }
 
 func TestClusterVersionRisesOnceEveryProcessSupportsIt(t *testing.T) {
-	c := newVersion3Cluster(t, 3)
-	c.restartWithVersion(4, c.nodes[:2]...)
-	c.expectVersionAfterRaise(4, 3, "one node is not upgraded")
-	c.restartWithVersion(4, c.nodes[2])
-	c.expectVersionAfterRaise(3, 3, "one controller member is not upgraded")
+	c := newVersion4Cluster(t, 3)
+	c.restartWithVersion(5, c.nodes[:2]...)
+	c.expectVersionAfterRaise(5, 4, "one node is not upgraded")
+	c.restartWithVersion(5, c.nodes[2])
+	c.expectVersionAfterRaise(4, 4, "one controller member is not upgraded")
 	c.nodes[2].kill()
 	c.run(5 * time.Second)
-	c.expectVersionAfterRaise(4, 3, "one node is down")
-	c.restartWithVersion(4, c.nodes[2])
-	c.expectVersionAfterRaise(4, 4, "every process is upgraded")
+	c.expectVersionAfterRaise(5, 4, "one node is down")
+	c.restartWithVersion(5, c.nodes[2])
+	c.expectVersionAfterRaise(5, 5, "every process is upgraded")
 
-	c.restartWithVersion(3, c.nodes[0])
-	if rejection := c.nodes[0].rejection; !strings.Contains(rejection, "version 4") {
-		t.Errorf("a downgraded node was told %q, expected a rejection that names version 4", rejection)
+	c.restartWithVersion(4, c.nodes[0])
+	if rejection := c.nodes[0].rejection; !strings.Contains(rejection, "version 5") {
+		t.Errorf("a downgraded node was told %q, expected a rejection that names version 5", rejection)
 	}
-	register := &wire.Register{Name: "n9", MaxClusterVersion: 3}
+	register := &wire.Register{Name: "n9", MaxClusterVersion: 4}
 	c.commit(state.Encode(&wire.Command{Registrations: []*wire.Registration{{Register: register, Address: "n9"}}}))
 	if len(c.leader.Nodes) != 3 {
-		t.Errorf("%d nodes after a version 3 registration that was proposed before the change, expected 3", len(c.leader.Nodes))
+		t.Errorf("%d nodes after a version 4 registration that was proposed before the change, expected 3", len(c.leader.Nodes))
 	}
 }
 
 func TestDowngradeDuringVersionChangeCancelsIt(t *testing.T) {
-	c := newVersion3Cluster(t, 3)
-	c.restartWithVersion(4, c.nodes...)
-	c.leader.RaiseClusterVersion(4)
+	c := newVersion4Cluster(t, 3)
+	c.restartWithVersion(5, c.nodes...)
+	c.leader.RaiseClusterVersion(5)
 	proposal := c.leader.TakeProposal()
-	c.restartWithVersion(3, c.nodes[0])
-	c.commit(proposal)
-	c.expectVersionAfterRaise(4, 3, "a node was downgraded before the change committed")
 	c.restartWithVersion(4, c.nodes[0])
-	c.expectVersionAfterRaise(4, 4, "that node was upgraded again")
+	c.commit(proposal)
+	c.expectVersionAfterRaise(5, 4, "a node was downgraded before the change committed")
+	c.restartWithVersion(5, c.nodes[0])
+	c.expectVersionAfterRaise(5, 5, "that node was upgraded again")
 }

@@ -12,12 +12,12 @@ import (
 
 func TestRegistrationCausesNoCommandOfAnUnreachedVersion(t *testing.T) {
 	for _, isRegistrationFirst := range []bool{false, true} {
-		c := newVersion3Cluster(t, 3)
-		c.restartWithVersion(ids.ClusterVersion4, c.nodes...)
+		c := newVersion4Cluster(t, 3)
+		c.restartWithVersion(ids.ClusterVersion5, c.nodes...)
 		steps := []func(){
-			func() { c.leader.RaiseClusterVersion(ids.ClusterVersion4) },
+			func() { c.leader.RaiseClusterVersion(ids.ClusterVersion5) },
 			func() {
-				c.deliver(&wire.Envelope{Register: &wire.Register{Name: "n9", MaxClusterVersion: 3}, ReplyAddress: "n9"})
+				c.deliver(&wire.Envelope{Register: &wire.Register{Name: "n9", MaxClusterVersion: 4}, ReplyAddress: "n9"})
 			},
 		}
 		if isRegistrationFirst {
@@ -34,13 +34,13 @@ func TestRegistrationCausesNoCommandOfAnUnreachedVersion(t *testing.T) {
 }
 
 func TestNewClusterVersionIsPushedToEveryNode(t *testing.T) {
-	c := newVersion3Cluster(t, 4)
-	c.restartWithVersion(ids.ClusterVersion4, c.nodes...)
-	c.leader.RaiseClusterVersion(ids.ClusterVersion4)
+	c := newVersion4Cluster(t, 4)
+	c.restartWithVersion(ids.ClusterVersion5, c.nodes...)
+	c.leader.RaiseClusterVersion(ids.ClusterVersion5)
 	c.commit(c.leader.TakeProposal())
 	c.leader.Flush()
 	count := state.CountFunc(c.outbox, func(sent sentMessage) bool {
-		return c.decodeEnvelope(sent.payload).GetMapUpdate().GetClusterVersion() == uint32(ids.ClusterVersion4)
+		return c.decodeEnvelope(sent.payload).GetMapUpdate().GetClusterVersion() == uint32(ids.ClusterVersion5)
 	})
 	if count != len(c.nodes) {
 		t.Errorf("%d nodes were sent the new version, expected %d", count, len(c.nodes))
@@ -124,6 +124,9 @@ func TestRemovalCountsNoIsolatedOrStalledNodeAsWorking(t *testing.T) {
 		}
 		c.run(5 * time.Second)
 		c.expectRejection(newRemoval(drained, false, false), "2 nodes would be up")
+		if count := c.leader.GetStats().UpNodeCount; !isStalled && count != 3 {
+			t.Errorf("%d nodes are up beside an isolated one, expected 3", count)
+		}
 	}
 }
 
@@ -134,5 +137,20 @@ func TestNodesThatFailedLongAgoDelayNoRepair(t *testing.T) {
 		failed.kill()
 		c.run(time.Second)
 		c.waitUntilHealthy(2 * c.leader.policy.RepairDelay)
+	}
+}
+
+func TestStatusNamesTheRelayAndTheNextMembers(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	c.transferTime = time.Minute
+	p, owner, relayed, _ := c.getMembers()
+	learner := c.findNonMember(p)
+	c.mustCall(newMove(p, learner))
+	if status := c.leader.leader.status.newPartitionsReply(p).Partitions[0]; len(status.NextMembers) != 3 || !slices.Contains(status.NextMembers, learner.name) {
+		t.Errorf("status {%v}, expected three next_members with %s", status, learner.name)
+	}
+	c.deliver(&wire.Envelope{ClusterId: testClusterID, Report: relayed.lastReport, ReplyAddress: relayed.name, RelayAddress: owner.name})
+	if status := c.leader.leader.status.newNodesReply(c.leader.GetNode(relayed.id)).Nodes[0]; status.RelayAddress != owner.name {
+		t.Errorf("status {%v}, expected relay_address %s", status, owner.name)
 	}
 }

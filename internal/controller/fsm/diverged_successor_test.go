@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -165,51 +163,6 @@ func TestReplicaThatDiffersBesideAnAbsentOutlierIsNoSuccessor(t *testing.T) {
 	c.run(2 * time.Second)
 	successor.isStopping = true
 	c.expectNoEpochAt(outlier, replica)
-}
-
-// newWronglyRecordedCluster returns a cluster that release 0.3.0 has raised to version 3, and in which it has recorded
-// the two correct copies as outliers. The owner has one of them.
-func newWronglyRecordedCluster(t *testing.T) *divergedCluster {
-	c := &divergedCluster{modelCluster: newVersion3Cluster(t, 3)}
-	c.leader.Identity.InitialVersion = ids.ClusterVersion2
-	c.restartWithVersion(ids.MaxClusterVersion, c.nodes...)
-	c.waitUntilHealthy(5 * time.Second)
-	var p *state.Partition
-	p, c.owner, c.correct, c.wrong = c.getMembers()
-	c.commit(state.Encode(&wire.Command{PartitionChanges: []*wire.PartitionChange{{
-		Partition: 1, Revision: p.Info.Revision, SetsMismatchedMembers: true, MismatchedMembers: []uint32{c.owner.id, c.correct.id},
-	}}}))
-	c.correct.copies[0].HashMatchedIndex = 10
-	c.run(2 * time.Second)
-	return c
-}
-
-func TestUpgradeReplacesOutliersThatAnEarlierReleaseHasRecorded(t *testing.T) {
-	c := newWronglyRecordedCluster(t)
-	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.ClusterVersion3, "a replica has compared no hash")
-	c.wrong.copies[0].HasHashMismatch = true
-	c.run(2 * time.Second)
-	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "both replicas have compared their hashes")
-	c.run(2 * time.Second)
-	c.expectProblem("hash_mismatch", "stop "+c.wrong.name)
-	c.owner.kill()
-	if c.waitUntilServed(5 * time.Second); c.getPartition(1).Info.Active.Owner != c.correct.id {
-		t.Errorf("active epoch {%v}, expected owner %s", c.getPartition(1).Info.Active, c.correct.name)
-	}
-}
-
-// The record is right here: one of the two that agree was copied from the other, and the third is the owner.
-func TestUpgradeKeepsOutliersThatAreCopiesOfEachOther(t *testing.T) {
-	c := newWronglyRecordedCluster(t)
-	original, rebuilt, third := c.owner, c.correct, c.wrong
-	rebuilt.copies[0].HashMatchedIndex = 0
-	c.mustCall(newMove(c.getPartition(1), third))
-	c.run(2 * time.Second)
-	original.copies[0].HasHashMismatch, rebuilt.copies[0].HasHashMismatch, rebuilt.copies[0].CopiedIndex = true, true, 5
-	c.run(2 * time.Second)
-	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "both replicas have compared their hashes")
-	third.kill()
-	c.expectNoEpochAt(original, rebuilt)
 }
 
 // outvoteOwner makes both replicas of the only partition report a mismatch.

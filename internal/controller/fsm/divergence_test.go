@@ -156,7 +156,7 @@ func TestLeaderRemembersARestartedDivergedReplica(t *testing.T) {
 
 func TestFailoverAvoidsARestartedDivergedReplica(t *testing.T) {
 	for divergedIndex := range 2 {
-		for _, c := range []*modelCluster{newVersion3Cluster(t, 3), newSinglePartitionCluster(t, 3)} {
+		for _, c := range []*modelCluster{newVersion4Cluster(t, 3), newSinglePartitionCluster(t, 3)} {
 			if c.selectsRestartedDivergedReplica(divergedIndex, (*modelCluster).changeLeader) {
 				t.Errorf("cluster version %d: diverged replica %d is the owner, expected the other", c.leader.ClusterVersion, divergedIndex)
 			}

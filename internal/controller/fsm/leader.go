@@ -94,7 +94,7 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 	l.planner.Proposer.ProposeZone(n, report.Zone)
 	l.planner.Queue.MarkDirty(n.Partitions...)
 	update := l.publisher.buildUpdate(n, min(report.KnownRevision, l.Revision))
-	if l.ClusterVersion >= ids.ClusterVersion4 && report.RemovedDigest != l.RemovedDigest {
+	if report.RemovedDigest != l.RemovedDigest {
 		l.publisher.addRemovedNodes(update)
 	}
 	update.RequestsDiskProbe = l.ToIndex(report.GetProbedRevision()) < min(l.admin.probeIndex, l.GetIndex())

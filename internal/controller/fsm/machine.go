@@ -108,6 +108,7 @@ func (m *Machine) HandleEnvelope(envelope *wire.Envelope) {
 	case m.leader == nil:
 		m.messenger.relayToLeader(envelope)
 	case m.IsMigrating():
+		m.leader.observeClusterVersion(envelope.Summary)
 		if envelope.Register != nil {
 			m.messenger.trackRelay(envelope)
 			m.leader.holdRegister(address, envelope.Register)

@@ -14,6 +14,8 @@ import (
 // It raises the version once every node waits to register, or was declared lost.
 // That one command is the whole migration. See journal/oldest-supported-release.md.
 
+const frozenRemedy = "stop all processes, start them with release 0.3.0, and follow the remedy in its `epochkv status`"
+
 var errMigrating = errors.New("the cluster is being migrated from an earlier release: see `epochkv status`")
 
 // IsMigrating reports whether the applied state is below the version at which this binary serves.
@@ -49,6 +51,25 @@ func (a *adminHandler) checkCallDuringMigration(request *wire.AdminRequest) erro
 	return nil
 }
 
+// findMigrationObstacle describes a record that only an earlier release can resolve, and the remedy. Otherwise it returns "".
+func (c *core) findMigrationObstacle() (obstacle, remedy string) {
+	if !c.IsMigrating() {
+		return "", ""
+	}
+	for _, p := range c.Partitions.List() {
+		switch {
+		case p.IsRolledBack:
+			return fmt.Sprintf("partition %d, which release 0.3.0 has frozen", p.Info.Partition), frozenRemedy
+		case len(p.MismatchedMembers) > 0 && c.Identity.InitialVersion < ids.ClusterVersion3:
+			// At its change to version 3, release 0.3.0 may have recorded the correct copies as the outliers. The first
+			// epoch after the migration would then go to the diverged one.
+			return fmt.Sprintf("partition %d, whose copies differ", p.Info.Partition),
+				"stop all processes, start them with release 0.4.0, which compares the copies again, and wait for cluster version 4"
+		}
+	}
+	return "", ""
+}
+
 // describeMigration names the processes for which the migration waits.
 func (s *statusReporter) describeMigration() *wire.Problem {
 	problem := &wire.Problem{
@@ -61,10 +82,13 @@ func (s *statusReporter) describeMigration() *wire.Problem {
 			names = append(names, n.Info.Name)
 		}
 	}
-	if len(names) == 0 {
+	switch obstacle, remedy := s.findMigrationObstacle(); {
+	case obstacle != "":
+		problem.Description, problem.Remedy = problem.Description+obstacle, remedy
+	case len(names) == 0:
 		problem.Description += "every controller member"
 		problem.Remedy = "start each with this release; if one is gone for good, run `epochkv controller remove ID --lost`"
-	} else {
+	default:
 		problem.Description += strings.Join(names, ", ")
 		problem.Remedy = "start each with this release; if one is gone for good, run `epochkv node remove ID --lost --force`"
 	}

@@ -130,7 +130,7 @@ func (s *statusReporter) addOutage(list *problemList, p *state.Partition) {
 	switch {
 	case p.IsRolledBack:
 		list.add(p, "partition_rolled_back", "frozen by release 0.3.0, whose controller lost a committed split or move",
-			"return to release 0.3.0, and follow the remedy in its `epochkv status`")
+			frozenRemedy)
 	case s.planner.GetProgress(p).IsProposed || s.planner.IsSettling(p) || s.planner.GetProgress(p).Suspicion.IsRunning:
 		list.add(p, "partition_changing", "not serving while an epoch starts", "wait a moment")
 	case len(absent) > 0 && s.IsInDoubt(p):

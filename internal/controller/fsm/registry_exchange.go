@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -24,7 +23,6 @@ type registryExchange struct {
 // The registry need not have the node or its incarnation.
 func (r *registrar) reconcileRegistry(address string, report *wire.Report) {
 	switch {
-	case r.ClusterVersion < ids.ClusterVersion4:
 	case report.Registry.GetOwn() != nil && report.Register != nil:
 		r.proposeAdoptions(report)
 	case r.needsRegistry(report):
@@ -76,12 +74,12 @@ func (r *registrar) proposeAdoptions(report *wire.Report) {
 // mustAwaitReports reports whether register must wait for what other nodes' reports can show.
 func (r *registrar) mustAwaitReports(register *wire.Register) bool {
 	if register.Stored != nil {
-		return r.ClusterVersion < ids.ClusterVersion4 // The leader is about to repeat a lost raise.
+		return false
 	}
 	// The node's disk is empty. Only its peers can know its last incarnation, and an ID from before cluster version 4.
 	n := r.NodesByName[register.Name]
 	switch {
-	case r.ClusterVersion < ids.ClusterVersion4 || r.health.HasAwaitedReports():
+	case r.health.HasAwaitedReports():
 		return false
 	case n == nil:
 		return r.Identity.IsRecovered()

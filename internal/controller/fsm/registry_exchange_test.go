@@ -142,10 +142,9 @@ func TestIncarnationIsNotRepeatedAlthoughNoNodeShowsTheLoss(t *testing.T) {
 }
 
 func TestNodeWithAnEmptyDiskKeepsItsIDFromClusterVersion3(t *testing.T) {
-	c := newVersion3Cluster(t, 3)
-	c.restartWithVersion(ids.MaxClusterVersion, c.nodes...)
+	c := newRegisteredVersion3Cluster(t, 3)
 	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "every process is upgraded")
-	c.run(2 * time.Second)
+	c.run(5 * time.Second)
 	emptied, id := c.nodes[0], c.nodes[0].id
 	c.recoverController()
 	emptied.restartEmpty()
@@ -155,7 +154,7 @@ func TestNodeWithAnEmptyDiskKeepsItsIDFromClusterVersion3(t *testing.T) {
 }
 
 func TestLostRaiseOfTheClusterVersionIsRepeated(t *testing.T) {
-	c := newVersion3Cluster(t, 3)
+	c := newVersion4Cluster(t, 3)
 	rollBack := c.takeSnapshot()
 	c.restartWithVersion(ids.MaxClusterVersion, c.nodes...)
 	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "every process is upgraded")

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -291,14 +290,16 @@ func TestFirstOwnerLearnsTheAddressesOfASupersededPlacement(t *testing.T) {
 	}
 }
 
+// Only a controller that has lost the migration, and repeats it, serves with such a record.
 func TestRecordThatAnEarlierReleaseFrozeStaysFrozen(t *testing.T) {
-	c := newVersion3Cluster(t, 4)
+	c := newSinglePartitionCluster(t, 4)
 	p, owner, _, _ := c.getMembers()
 	change := &wire.PartitionChange{Partition: 1, Revision: p.Info.Revision, IsRolledBack: true}
 	c.commit(state.Encode(&wire.Command{PartitionChanges: []*wire.PartitionChange{change}}))
-	c.restartWithVersion(ids.MaxClusterVersion, c.nodes...)
+	for _, n := range c.nodes {
+		n.start()
+	}
 	c.expectNoEpochChange(time.Minute)
-	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.ClusterVersion3, "a partition is frozen")
 	c.expectProblem("partition_rolled_back", "0.3.0")
 	c.expectRejection(c.newAcceptLoss(p), "frozen")
 	c.expectRejection(newDrain(owner, true), "frozen")

@@ -57,11 +57,16 @@ type statusReporter struct {
 	hasForeignPlacement state.NodeTable[bool]
 }
 
+// isUp reports whether n reports, and does not have the state "down".
+func (s *statusReporter) isUp(n *state.Node) bool {
+	return s.health.HasRecentReport(n) && !s.health.IsReportedUnreachable(n)
+}
+
 // surveyPartitions also returns the partitions that have a problem.
 func (s *statusReporter) surveyPartitions() (stats Stats, unhealthy []health.Partition) {
 	stats = s.getReplicatedStats()
 	stats.IsLeader, stats.Zones = true, s.describeZones()
-	stats.UpNodeCount = state.CountFunc(s.Nodes, s.health.HasRecentReport)
+	stats.UpNodeCount = state.CountFunc(s.Nodes, s.isUp)
 	stats.SlowNodeCount = state.CountFunc(s.Nodes, func(n *state.Node) bool { return s.health.HasRecentReport(n) && s.health.GetHealth(n).IsSlow })
 	for _, p := range s.Partitions.List() {
 		health, hasMismatch := s.planner.AssessHealth(p), len(s.health.ListMismatchedMembers(p)) > 0
@@ -118,6 +123,7 @@ func (s *statusReporter) newNodesReply(nodes ...*state.Node) *wire.AdminReply {
 		}
 		if s.health.HasRecentReport(n) {
 			status.UnreachablePeers, status.IsSlow = s.ListNames(s.health.GetReport(n).UnreachablePeers), s.health.GetHealth(n).IsSlow
+			status.RelayAddress = s.messenger.relayAddresses[n.Info.Address]
 		}
 		reply.Nodes = append(reply.Nodes, status)
 	}
@@ -137,6 +143,11 @@ func (s *statusReporter) newPartitionsReply(partitions ...*state.Partition) *wir
 			status.Owner = s.GetNode(p.Info.Active.Owner).Info.Name
 			status.IsLost = !status.IsServing && len(s.health.ListAbsentMembers(p)) == 0 && s.health.HasLostWrites(p) &&
 				!s.planner.Successors.CanAnyMemberSeal(p)
+		}
+		if p.Info.Target != nil {
+			status.NextMembers = s.ListNames(p.Info.Target.Members)
+		} else if p.Plan != nil {
+			status.NextMembers = s.ListNames(s.planner.GetPlannedEpoch(p).Members)
 		}
 		if exclusion := p.Info.Exclusion; exclusion.GetIsConfirmed() {
 			status.ExcludedMember = s.GetNode(exclusion.Member).Info.Name

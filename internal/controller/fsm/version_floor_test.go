@@ -153,7 +153,4 @@ func TestRecoveryCallsOfEarlierCommandsNameTheUpgrade(t *testing.T) {
 	} {
 		c.expectRejection(request, "upgrade the epochkv command")
 	}
-	c.leader.ClusterVersion = ids.ClusterVersion3
-	c.expectRejection(c.newAcceptLoss(c.getPartition(1)), "upgrade every server")
-	c.leader.ClusterVersion = c.follower.ClusterVersion
 }

@@ -13,7 +13,7 @@ func (s *statusReporter) describeZones() (zones []*wire.ZoneStatus) {
 	for _, name := range s.health.ListZones() {
 		nodes := s.health.ListZone(name)
 		zone := &wire.ZoneStatus{
-			Name: name, State: "up", NodeCount: uint32(len(nodes)), UpNodeCount: uint32(state.CountFunc(nodes, s.health.HasRecentReport)),
+			Name: name, State: "up", NodeCount: uint32(len(nodes)), UpNodeCount: uint32(state.CountFunc(nodes, s.isUp)),
 			LossChecks: s.health.CheckZoneLoss(name),
 		}
 		for _, n := range nodes {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -288,17 +287,13 @@ func TestDrainKeepsTheCopiesInTheirZone(t *testing.T) {
 	}
 }
 
-func TestClusterAdoptsZonesInARollingUpgrade(t *testing.T) {
-	c := newCluster(t, clusterShape{nodeCount: 6, rackCount: 1, partitionCount: 24, version: ids.ClusterVersion3})
+func TestClusterAdoptsZonesInARollingRestart(t *testing.T) {
+	c := newCluster(t, clusterShape{nodeCount: 6, rackCount: 1, partitionCount: 24})
 	for index, n := range c.nodes {
-		n.zone, n.maxVersion = fmt.Sprint("z", index/2), uint32(ids.MaxClusterVersion)
+		n.zone = fmt.Sprint("z", index/2)
 		n.start()
 		c.waitUntilHealthy(5 * time.Second)
 	}
-	if zones := c.leader.GetStats().Zones; zones != nil || c.hasOneCopyInEachZone() {
-		t.Fatalf("zones %v at cluster version 3, expected none, and copies that share one", zones)
-	}
-	c.leader.RaiseClusterVersion(ids.MaxClusterVersion)
 	c.waitUntil(time.Minute, "one copy in each zone", c.hasOneCopyInEachZone)
 }
 

@@ -56,22 +56,3 @@ func (h *View) ListSuspects(p *state.Partition) []uint32 {
 	}
 	return h.ListMismatchedMembers(p)
 }
-
-// ListOutliersOfReports is ListOutliers without the record. isDecided is false until both replicas have reported a
-// comparison with the present owner.
-func (h *View) ListOutliersOfReports(p *state.Partition) (outliers []uint32, isDecided bool) {
-	active := p.Info.Active
-	for _, id := range active.Members {
-		switch report := h.FindCopy(h.GetNode(id), p); {
-		case id == active.Owner:
-		case report.GetPromisedEpoch() != active.Number || !report.HasHashMismatch && report.HashMatchedIndex == 0:
-			return nil, false
-		case report.HasHashMismatch:
-			outliers = append(outliers, id)
-		}
-	}
-	if len(outliers) == QuorumSize {
-		return []uint32{active.Owner}, true
-	}
-	return outliers, true
-}

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -30,7 +29,7 @@ func (b *Proposer) proposeAdoption(id routing.Partition, active *wire.EpochInfo,
 	}
 	b.hasSeenLostActivation = true
 	key := adoptionKey{id, active.Placement}
-	if b.ClusterVersion < ids.ClusterVersion4 || b.proposedAdoptions[key] >= active.Number {
+	if b.proposedAdoptions[key] >= active.Number {
 		return
 	}
 	b.proposedAdoptions[key] = active.Number

@@ -8,7 +8,6 @@ import (
 
 	"github.com/epochkv/epochkv/internal/controller/placement"
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -37,32 +36,6 @@ func (r *reconciler) recordMismatches(p *state.Partition) bool {
 		return false
 	}
 	r.proposer.ProposeChange(p, &wire.PartitionChange{SetsMismatchedMembers: true, MismatchedMembers: outliers})
-	return true
-}
-
-// ReplaceOldOutliers prepares the change from cluster version 3. If an earlier version has preceded that, release 0.3.0
-// may have recorded the correct copies as outliers. It proposes the result of new comparisons in place of each record,
-// or nothing and returns false if one is missing.
-func (l *Planner) ReplaceOldOutliers() bool {
-	if l.ClusterVersion != ids.ClusterVersion3 || l.Identity.InitialVersion >= ids.ClusterVersion3 {
-		return true
-	}
-	diverged := slices.DeleteFunc(l.Partitions.List(), func(p *state.Partition) bool { return len(p.MismatchedMembers) == 0 })
-	for _, p := range diverged {
-		if _, isDecided := l.health.ListOutliersOfReports(p); !isDecided || l.GetProgress(p).IsProposed {
-			return false
-		}
-	}
-	for _, p := range diverged {
-		outliers, _ := l.health.ListOutliersOfReports(p)
-		// An operator has made the only correct copy the owner, if the two that agree are not independent.
-		isCopy := func(id uint32) bool {
-			return l.health.FindCopy(l.GetNode(id), p).GetCopiedIndex() > l.GetProgress(p).VerifiedIndex
-		}
-		if slices.Contains(p.MismatchedMembers, p.Info.Active.Owner) || !slices.ContainsFunc(p.MismatchedMembers, isCopy) {
-			l.Proposer.ProposeChange(p, &wire.PartitionChange{SetsMismatchedMembers: true, MismatchedMembers: outliers})
-		}
-	}
 	return true
 }
 

@@ -89,7 +89,7 @@ func (b *Proposer) ProposeNodeChange(n *state.Node, change *wire.NodeChange) err
 
 // ProposeZone records zone for n, unless the registry has it. A node can register with a zone below cluster version 4.
 func (b *Proposer) ProposeZone(n *state.Node, zone string) {
-	if zone == n.Info.Zone || b.ClusterVersion < ids.ClusterVersion4 || b.GetPlanning(n).IsProposed ||
+	if zone == n.Info.Zone || b.GetPlanning(n).IsProposed ||
 		zone != "" && !ids.IsValidName(zone) {
 		return
 	}

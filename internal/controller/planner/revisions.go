@@ -39,7 +39,7 @@ func (b *Proposer) ObserveReport(report *wire.Report) {
 			isAhead = isAhead || copyReport.InfoRevision > p.Info.Revision && !b.GetProgress(p).IsProposed
 		}
 	}
-	if isAhead && !b.isRepublishProposed && b.ClusterVersion >= ids.ClusterVersion4 {
+	if isAhead && !b.isRepublishProposed {
 		b.isRepublishProposed, b.GetCommand().Republishes = true, true
 	}
 }

@@ -28,9 +28,6 @@ func (l *planning) CheckRecovery(recovery *wire.Recovery) error {
 	switch {
 	case recovery == nil:
 		return ErrOutdatedCommand
-	case l.ClusterVersion < ids.ClusterVersion4:
-		return fmt.Errorf("the cluster version is %d, expected %d: upgrade every server to release 0.4.0 or later",
-			l.ClusterVersion, ids.ClusterVersion4)
 	case recovery.LeaseDelayMs > uint64(api.MaxLeaseDelay.Milliseconds()):
 		return fmt.Errorf("lease_delay_ms %d exceeds the maximum TTL of %v", recovery.LeaseDelayMs, api.MaxLeaseDelay)
 	case recovery.AboveVersion > validation.MaxVersion:

@@ -7,7 +7,7 @@ import (
 )
 
 // Release 0.3.0 froze a partition whose record lacked a change. Its commands for that must still apply, and a record that
-// it has frozen stays so, with the cluster at version 3: only that release can tell which copies are outdated.
+// it has frozen stays so, and the cluster is not migrated: only that release can tell which copies are outdated.
 
 // HasFrozenPartition reports whether release 0.3.0 has left a record frozen.
 func (s *State) HasFrozenPartition() bool {

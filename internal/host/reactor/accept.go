@@ -243,7 +243,7 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 		configureLinkOutbox(&accepted.output)
 	}
 	greeting.Ticket = issued
-	if greeting.ProtocolVersion >= api.ProtocolVersion {
+	if greeting.ProtocolVersion >= transport.MinGreetingVersion {
 		accepted.output.AddMessage(&api.Response{Greeting: greeting})
 	}
 	return nil

@@ -16,17 +16,22 @@ func TestProtocolVersionIsNegotiated(t *testing.T) {
 			ProtocolVersion: version, MemberName: "n1", Address: server.address, ClusterId: testClusterID,
 		}}
 	}
+	newRejection := func(version string) *api.Response {
+		return &api.Response{
+			Status:  api.Status_STATUS_INVALID,
+			Message: "protocol version " + version + " is not supported: upgrade the program that has connected to epochkv 0.4.0 or later",
+		}
+	}
 	for _, test := range []struct {
 		hello              *api.Hello
 		expectedFirstFrame *api.Response
 	}{
-		{&api.Hello{ProtocolVersion: 1}, &api.Response{
-			Status:  api.Status_STATUS_INVALID,
-			Message: "protocol version 1 is not supported: upgrade the program that has connected to epochkv 0.3.0 or later",
-		}},
-		{&api.Hello{ProtocolVersion: 1, MaxProtocolVersion: 2}, newGreeting(2)},
+		{&api.Hello{ProtocolVersion: 1}, newRejection("1")},                        // Release 0.1.0
+		{&api.Hello{ProtocolVersion: 1, MaxProtocolVersion: 2}, newRejection("2")}, // Releases 0.2.0 and 0.3.0
+		{&api.Hello{ProtocolVersion: 2, MaxProtocolVersion: 3}, newGreeting(3)},    // Release 0.4.0
 		{&api.Hello{ProtocolVersion: 2, MaxProtocolVersion: 9}, newGreeting(3)},
-		{&api.Hello{ProtocolVersion: 2, ExpectedMemberName: "n1", ExpectedClusterId: testClusterID}, newGreeting(2)},
+		{&api.Hello{ProtocolVersion: 3, ExpectedMemberName: "n1", ExpectedClusterId: testClusterID}, newGreeting(3)},
+		{&api.Hello{ProtocolVersion: 1, MaxProtocolVersion: 2, MemberName: "n2"}, newGreeting(2)},
 	} {
 		connection, err := net.Dial("tcp", server.address)
 		client := newTestClient(t, connection, err)

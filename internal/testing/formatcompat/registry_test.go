@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/epochkv/epochkv/internal/admin"
@@ -67,4 +68,15 @@ func TestStoredNodesRecoverALostController(t *testing.T) {
 	c.connectWhenHealthy(endpoints)
 	c.checkRegistry()
 	expectSameJSON(t, "records", listRecords(t, c.client), expected)
+}
+
+func TestNodesThatStoreNoRegistryRecoverNoController(t *testing.T) {
+	directory, _ := extractFixture(t, "format-3")
+	check(t, os.RemoveAll(filepath.Join(directory, controllerName)))
+	c := newCluster(t, directory)
+	c.startControllerAlone()
+	c.startNodes()
+	if _, err := c.admin.RecoverController(c.ctx, 0, admin.Wait{}); err == nil || !strings.Contains(err.Error(), "version 4") {
+		t.Errorf("error %v, expected a rejection that names cluster version 4", err)
+	}
 }
