@@ -30,7 +30,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 	}
 	for _, info := range update.Nodes {
 		if ids.Node(info.Node) != n.self {
-			if n.peers.update(info); info.IsRemoved {
+			if n.peers.update(info); info.IsRemoved || info.DrainRevision != 0 {
 				n.registry.addOther(info)
 			}
 			continue

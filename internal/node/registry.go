@@ -33,16 +33,20 @@ func (n *Node) loadRegistry(logged *wire.StoredRegistry) {
 	}
 }
 
-// addOther stores the record of a peer or of a removed node. A removal is final, and a lower incarnation is outdated.
+// addOther stores the record of a peer, or of a node that was removed or drained. A removal is final, and a lower
+// incarnation or an earlier drain is outdated.
 func (r *storedRegistry) addOther(info *wire.NodeInfo) {
 	id := ids.Node(info.Node)
 	known := r.others[id]
-	if known == info || known.GetIsRemoved() || !info.IsRemoved && info.Incarnation < max(known.GetIncarnation(), 1) {
+	isOutdated := info.Incarnation < max(known.GetIncarnation(), 1) ||
+		info.Incarnation == known.GetIncarnation() && info.DrainRevision < known.GetDrainRevision()
+	learnsLoss := info.IsLost && !known.GetIsLost()
+	if known == info || known.GetIsRemoved() && !learnsLoss || !info.IsRemoved && isOutdated {
 		return
 	}
 	r.others[id] = info
-	r.hasChanged = r.hasChanged || known == nil || known.Address != info.Address || info.IsRemoved
-	if info.IsRemoved {
+	r.hasChanged = r.hasChanged || known == nil || known.Address != info.Address || known.DrainRevision != info.DrainRevision || info.IsRemoved
+	if info.IsRemoved && !known.GetIsRemoved() {
 		r.removedDigest += id.Hash()
 	}
 }

@@ -347,7 +347,7 @@ func (x *Departure) GetResetEpoch() uint64 {
 type StoredRegistry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Own   *NodeInfo              `protobuf:"bytes,1,opt,name=own,proto3" json:"own,omitempty"`
-	// others holds the removed nodes, and those with which the node has shared a partition.
+	// others holds the removed and the drained nodes, and those with which the node has shared a partition.
 	Others []*NodeInfo `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`
 	// group_generation is the highest that the node has seen. It ignores the messages of an earlier group.
 	GroupGeneration uint64 `protobuf:"varint,3,opt,name=group_generation,json=groupGeneration,proto3" json:"group_generation,omitempty"`

@@ -48,6 +48,9 @@ func (l *leader) OnIncarnationStarted(n *state.Node) {
 func (l *leader) OnNodeChanged(n *state.Node) {
 	l.planner.Queue.MarkDirty(n.Partitions...)
 	l.publisher.markOutdated(n)
+	if n.Info.DrainRevision == l.Revision {
+		l.publisher.isEveryNodeOutdated = true
+	}
 	for _, p := range n.Partitions {
 		l.publisher.markParticipantsOutdated(p)
 	}

@@ -114,6 +114,15 @@ func (b *updateBuilder) addOwnChanges(n *state.Node) {
 	}
 }
 
+// addDrainChanges adds the changed nodes that have ever been drained. Every node stores them, since one without copies has no peers.
+func (b *updateBuilder) addDrainChanges() {
+	for _, entry := range b.state.ListChangesAfter(b.update.FromRevision) {
+		if entry.Node != nil && entry.Node.Info.DrainRevision != 0 {
+			b.addNode(entry.Node)
+		}
+	}
+}
+
 // addReportedChanges adds the partitions, or their descendants, of which report shows outdated information.
 func (b *updateBuilder) addReportedChanges(report *wire.Report) {
 	var buffer [2]*state.Partition
@@ -141,6 +150,7 @@ func (m *mapPublisher) buildUpdate(n *state.Node, fromRevision uint64) *wire.Map
 	} else {
 		builder.addOwnChanges(n)
 	}
+	builder.addDrainChanges()
 	report := m.health.GetReport(n)
 	if report != nil && report.Doubt != m.Doubt {
 		builder.update.DoubtChange = &wire.DoubtChange{ReportedDoubt: report.Doubt, Doubt: m.Doubt}

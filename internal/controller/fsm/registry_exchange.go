@@ -41,7 +41,7 @@ func (r *registrar) needsRegistry(report *wire.Report) bool {
 	exchange.hasOtherRemovals = report.RemovedDigest != r.RemovedDigest
 	return report.Incarnation == n.Info.Incarnation && !n.Info.IsRemoved && (n.Nonce == 0 || report.DrainRevision > n.Info.DrainRevision ||
 		report.DepartureDigest != exchange.departureDigest || hadOtherRemovals && exchange.hasOtherRemovals ||
-		r.HasPlaceholderAfter(exchange.answeredRevision))
+		r.HasPlaceholderAfter(exchange.answeredRevision) || exchange.answeredRevision == 0 && r.Identity.IsRecovered())
 }
 
 func (r *registrar) proposeAdoptions(report *wire.Report) {

@@ -165,6 +165,9 @@ func TestLostRaiseOfTheClusterVersionIsRepeated(t *testing.T) {
 		t.Errorf("cluster version %d and registry:\n%sexpected version %d and two nodes that are up",
 			c.follower.ClusterVersion, c.describeRegistry(), ids.MaxClusterVersion)
 	}
+	if c.follower.Doubt == 0 {
+		t.Error("the doubt is 0, expected that the repeated raise has raised one")
+	}
 }
 
 func TestRestartMarkerIsNotProvenByAPeersAccount(t *testing.T) {

@@ -26,6 +26,21 @@ func (s *State) applyVersionChange(change *wire.VersionChange) {
 	if slices.ContainsFunc(s.Nodes, func(n *Node) bool { return n.Info.Incarnation > change.Revision }) {
 		return
 	}
-	s.ClusterVersion = max(s.ClusterVersion, ids.ClusterVersion(change.ClusterVersion))
+	previous := s.ClusterVersion
+	s.ClusterVersion = max(previous, ids.ClusterVersion(change.ClusterVersion))
+	if previous < ids.ClusterVersion5 && s.ClusterVersion >= ids.ClusterVersion5 {
+		s.publishEarlierNodeChanges()
+	}
 	s.observer.OnClusterVersionRaised()
+}
+
+// publishEarlierNodeChanges lets the nodes store the drains and the declarations of loss from before cluster version 4,
+// which only the controller's records have.
+func (s *State) publishEarlierNodeChanges() {
+	for _, n := range s.Nodes {
+		if (n.IsDraining || n.IsLost) && n.Info.DrainRevision == 0 {
+			n.Info.DrainRevision = s.Revision
+			s.publishNode(n)
+		}
+	}
 }
