@@ -19,23 +19,34 @@ func (c *Client) AcceptLoss(ctx context.Context, partition uint64, recovery *wir
 	}
 	recovery.WallTimeUs = time.Now().UnixMicro()
 	request := &wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: partition, Recovery: recovery}}
-	hasSucceeded := func([]*wire.PartitionStatus) bool { return true }
-	result, err := c.changePartition(ctx, partition, request, wait, hasSucceeded)
-	if rejection, isRejected := errors.AsType[*RejectedError](err); isRejected && !strings.HasPrefix(rejection.Reason, wire.WeakerRecoveryReason) {
+	result, err := c.changePartition(ctx, partition, request, wait, func([]*wire.PartitionStatus) bool { return true })
+	if errors.As(err, new(*RejectedError)) && !IsWeakerRecovery(err) {
 		// The rejected attempt can have followed one that has applied, and whose reply was lost.
 		epoch, queryErr := c.getEpoch(ctx, partition, wait)
 		if queryErr != nil {
 			return nil, UnfinishedError{errors.Join(err, queryErr)}
 		}
 		if epoch > firstEpoch+ids.LossEpochJump {
-			result, err = c.changePartition(ctx, partition, newListPartitionsRequest(partition), wait, hasSucceeded)
-			if err != nil {
-				return nil, UnfinishedError{err}
-			}
+			return c.WaitForPartition(ctx, partition, wait)
 		}
 	}
 	if err != nil {
 		return nil, err
+	}
+	return getOnly(result)
+}
+
+// IsWeakerRecovery reports whether err is that of an AcceptLoss after another command has begun it with a lower wire.Recovery.
+func IsWeakerRecovery(err error) bool {
+	rejection, isRejected := errors.AsType[*RejectedError](err)
+	return isRejected && strings.HasPrefix(rejection.Reason, wire.WeakerRecoveryReason)
+}
+
+// WaitForPartition returns partition once it serves.
+func (c *Client) WaitForPartition(ctx context.Context, partition uint64, wait Wait) (*wire.PartitionStatus, error) {
+	result, err := c.changePartition(ctx, partition, newListPartitionsRequest(partition), wait, func([]*wire.PartitionStatus) bool { return true })
+	if err != nil {
+		return nil, UnfinishedError{err}
 	}
 	return getOnly(result)
 }

@@ -117,10 +117,7 @@ The command runs that too, unless another partition is still lost.`,
 			if err = cmp.Or(err, requireLeaseDelay(command, "the lost writes")); err != nil {
 				return err
 			}
-			if _, err := g.getRecoverableStatus(command, client); err != nil {
-				return err
-			}
-			partition, err := client.AcceptLoss(command.Context(), id, recovery, g.getWait(command))
+			partition, err := g.acceptLoss(command, client, id, recovery)
 			if err == nil {
 				flags.warnOfVersionAheadOfClock(command)
 				if err := g.revokeSessionsAfterLoss(command, client); err != nil {

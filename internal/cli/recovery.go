@@ -71,6 +71,33 @@ func (g *globals) getRecoverableStatus(command *cobra.Command, controller *admin
 	return status, err
 }
 
+// acceptLoss extends the lease delay if another command has accepted the loss with a shorter one, which has not ended.
+func (g *globals) acceptLoss(command *cobra.Command, controller *admin.Client, id uint64, recovery *wire.Recovery) (*wire.PartitionStatus, error) {
+	status, err := g.getRecoverableStatus(command, controller)
+	if err != nil {
+		return nil, err
+	}
+	partition, rejection := controller.AcceptLoss(command.Context(), id, recovery, g.getWait(command))
+	// An extension cannot recall the versions below --above-version, and an earlier owner accepts it after the delay's end.
+	if !admin.IsWeakerRecovery(rejection) || recovery.AboveVersion != 0 || ids.ClusterVersion(status.ClusterVersion) < ids.ClusterVersion5 {
+		return partition, rejection
+	}
+	if partition, err = controller.WaitForPartition(command.Context(), id, g.getWait(command)); err != nil {
+		return nil, err
+	}
+	store, err := g.newClientOfListedNodes(command, controller)
+	if err == nil {
+		defer store.Close()
+		_, err = store.Do(command.Context(), &api.Request{
+			Operation: api.Operation_OPERATION_RAISE_VERSION, Partition: id, LeaseDelayMs: &recovery.LeaseDelayMs,
+		})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; extend that delay: %s", rejection, err.Error())
+	}
+	return partition, nil
+}
+
 // leaseDelayOutput is the JSON form of the result of `lease shorten-delay`.
 type leaseDelayOutput struct {
 	LeaseDelayMs uint64 `json:"lease_delay_ms"`

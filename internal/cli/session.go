@@ -116,14 +116,23 @@ Use --skip-partitions only if those partitions hold no session. Otherwise a lost
 	return command
 }
 
-// revokeAllSessions also works if --endpoints names only members of the controller.
 func (g *globals) revokeAllSessions(command *cobra.Command, controller *admin.Client, skipped []uint) (count int, _ error) {
+	store, err := g.newClientOfListedNodes(command, controller)
+	if err != nil {
+		return 0, err
+	}
+	defer store.Close()
+	return sessions.RevokeAll(skippingClient{command.Context(), store, skipped})
+}
+
+// newClientOfListedNodes also works if --endpoints names only members of the controller.
+func (g *globals) newClientOfListedNodes(command *cobra.Command, controller *admin.Client) (*client.Client, error) {
 	ctx, cancel := g.withTimeout(command)
 	defer cancel()
 	nodes, listErr := controller.ListNodes(ctx)
 	config, err := g.getClientConfig()
 	if err := cmp.Or(err, listErr); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if !config.SingleConnection {
 		config.Endpoints = nil
@@ -133,12 +142,7 @@ func (g *globals) revokeAllSessions(command *cobra.Command, controller *admin.Cl
 			}
 		}
 	}
-	store, err := client.New(config)
-	if err != nil {
-		return 0, err
-	}
-	defer store.Close()
-	return sessions.RevokeAll(skippingClient{command.Context(), store, skipped})
+	return client.New(config)
 }
 
 // skippingClient implements sessions.Cluster. It answers the requests for some partitions with an empty response.

@@ -69,9 +69,9 @@ func (e *environment) listPredecessors() []uint64 {
 }
 
 // encodeLossEntry returns the first entry of an epoch that accepts loss.
-func encodeLossEntry(epoch *wire.EpochInfo) []byte {
+func (e *environment) encodeLossEntry(epoch *wire.EpochInfo) []byte {
 	if epoch.VersionFloor == 0 { // A controller of release 0.3.0 has begun the epoch.
 		return kv.EncodeVersionJump(ids.Version(epoch.KnownVersion), 1<<40)
 	}
-	return kv.EncodeAcceptedLoss(ids.Version(epoch.VersionFloor), epoch.LeaseDelayMs)
+	return kv.EncodeAcceptedLoss(ids.Version(epoch.VersionFloor), epoch.LeaseDelayMs, e.clusterVersion)
 }

@@ -58,7 +58,7 @@ func newShard(n *Node, index int) *shard {
 	s.replication = replication.Config{
 		Peers: s.peers, Background: catchUpCapacity{s.environment, n.log},
 		MaxAppendBytes: s.tuning.AppendBytes, ActivationTimeout: s.tuning.ActivationTimeout,
-		EncodeLossEntry: encodeLossEntry,
+		EncodeLossEntry: s.encodeLossEntry,
 	}
 	return s
 }

@@ -47,6 +47,8 @@ const (
 	itemReserve
 	// itemLeaseDelaySuspension is empty, and suspends the lease delay. It needs ids.ClusterVersion4.
 	itemLeaseDelaySuspension
+	// itemLossVersion holds the version below which an accepted loss has ended the tokens. It needs ids.ClusterVersion5.
+	itemLossVersion
 )
 
 // maxItemOverheadBytes bounds the size of an item without its record or its outcome's detail.
@@ -99,6 +101,9 @@ func (s *Store) NewCursor() *Cursor {
 	}
 	if s.leaseDelay.isSuspended {
 		header = append(header, byte(itemLeaseDelaySuspension))
+	}
+	if s.lossVersion != 0 {
+		header = binary.AppendUvarint(append(header, byte(itemLossVersion)), uint64(s.lossVersion))
 	}
 	if s.reserve.isLogged {
 		header = binary.AppendUvarint(append(header, byte(itemReserve)), uint64(s.reserve.end))

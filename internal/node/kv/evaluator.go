@@ -180,6 +180,8 @@ type tailRecord struct {
 	records.Record
 	// slot is the record's slot in the store, or records.NoSlot if the record is pending or absent.
 	slot records.Slot
+	// hasEndedToken is set by lookUpLease and findHolder.
+	hasEndedToken bool
 }
 
 func (r *tailRecord) exists() bool  { return r.Version != 0 }

@@ -153,7 +153,7 @@ func rejectIdempotencyKey(response *api.Response) {
 func (e *Evaluator) revalidateLease(request *api.Request, response *api.Response) {
 	var lease tailRecord
 	e.lookUpLease(request.Key, response.Token, &lease)
-	if lease.Token == response.Token {
+	if lease.acceptsToken(response.Token) {
 		describeLease(&lease.Record, response)
 		switch {
 		case !request.StartsTTL():
@@ -182,7 +182,7 @@ func (e *Evaluator) revalidateAcquisitions(request *api.Request, response *api.R
 			continue
 		}
 		var lease tailRecord
-		if e.lookUp(records.Key{Name: operation.Key}, &lease); lease.Token != response.Version {
+		if e.lookUpLease(operation.Key, 0, &lease); !lease.acceptsToken(response.Version) {
 			if request.HasGeneratedKey() {
 				response.Records[index].TtlMs = 0
 				continue

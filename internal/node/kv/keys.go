@@ -88,7 +88,7 @@ func checkWrite(request *api.Request, current *tailRecord) api.Status {
 // checkToken tests whether token permits a write to current. It is 0 if no lease is involved.
 func checkToken(token uint64, current *tailRecord) api.Status {
 	switch {
-	case token == current.Token && !current.isShared():
+	case current.acceptsToken(token) && !current.isShared():
 		return api.Status_STATUS_OK
 	case token == 0:
 		return api.Status_STATUS_LEASE_HELD

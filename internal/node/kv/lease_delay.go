@@ -64,11 +64,6 @@ func (s *Store) GetLeaseDelayMs(now time.Duration) uint64 {
 // IsLeaseDelaySuspended reports whether the lease delay waits for START_LEASE_DELAY.
 func (s *Store) IsLeaseDelaySuspended() bool { return s.leaseDelay.isSuspended }
 
-// EncodeAcceptedLoss is EncodeVersionFloor for an entry that also suspends the lease delay.
-func EncodeAcceptedLoss(floor ids.Version, leaseDelayMs uint64) []byte {
-	return append(EncodeVersionFloor(floor, leaseDelayMs), 1)
-}
-
 // EncodeVersionFloor returns an entry that raises the version to floor if it is lower, and extends the lease delay to
 // leaseDelayMs. It needs ids.ClusterVersion4.
 func EncodeVersionFloor(floor ids.Version, leaseDelayMs uint64) []byte {
@@ -83,10 +78,24 @@ func (e *Evaluator) raiseVersion(request *api.Request, response *api.Response) {
 		response.Version = uint64(e.tailVersion)
 		return
 	}
+	if leaseDelayMs != 0 && e.store.lossVersion != 0 && !request.IsRestore && e.rejectLateExtension(response) {
+		return
+	}
 	e.tailVersion = max(e.tailVersion, after)
 	e.entry = append(e.entry, EncodeVersionFloor(e.getNextVersion(), leaseDelayMs)...)
 	e.pendingRetentionFloor, e.leaseDelayVersion = e.getNextVersion(), e.getNextVersion()
 	response.Version = uint64(e.getNextVersion())
+}
+
+// rejectLateExtension rejects the extension of an accepted loss's delay unless that is certain to last until it applies.
+func (e *Evaluator) rejectLateExtension(response *api.Response) (isRejected bool) {
+	switch {
+	case e.leaseDelayVersion > e.store.version:
+		response.Status, response.Message = api.Status_STATUS_OVERLOADED, "a change of the lease delay is uncommitted"
+	case !e.store.leaseDelay.isActive():
+		response.Status, response.Message = api.Status_STATUS_CONDITION_FAILED, "the lease delay has ended, so leases may have been granted"
+	}
+	return response.Status != api.Status_STATUS_OK
 }
 
 // shortenLeaseDelay needs no outcome, because a repetition changes nothing.
@@ -127,6 +136,13 @@ func (e *Evaluator) advanceLeaseDelay() {
 	case remaining > 0 && e.now-delay.countedFrom >= leaseDelayCheckpointInterval:
 		e.writeLeaseDelay(uint64(remaining.Milliseconds()) + 1)
 	}
+}
+
+// defersNamespaceLeases reports whether the leases of namespaces must outlast their deadlines. Their ends would pass locks on
+// without a write, and the missing writes can have renewed them.
+func (e *Evaluator) defersNamespaceLeases() bool {
+	delay := &e.store.leaseDelay
+	return delay.isSuspended || delay.isActive() && delay.getRemainingTime(e.now) > -e.expiryMargin
 }
 
 // isHeldBack reports whether the lease delay rejects request. That includes renewals, and repetitions with a stored

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 const statusOverloaded = api.Status_STATUS_OVERLOADED
@@ -97,7 +98,7 @@ func TestLeaseDelayOfAnAcceptedLossWaitsForItsStart(t *testing.T) {
 	session := owner.call(newOpening(), statusOK)
 	token, versionBeforeLoss := session.Token, session.CommitVersion
 	store := copyStore(t, owner.store, 0, allHashes, false)
-	requireNoError(t, store.Apply(store.AppliedIndex()+1, EncodeAcceptedLoss(1000, 60_000), 0))
+	requireNoError(t, store.Apply(store.AppliedIndex()+1, EncodeAcceptedLoss(1000, 60_000, ids.ClusterVersion4), 0))
 	owner = takeOver(t, copyStore(t, store, 0, allHashes, false), 0)
 	start := func(afterVersion uint64, expected api.Status) {
 		owner.call(&api.Request{Operation: api.Operation_OPERATION_START_LEASE_DELAY, AfterVersion: afterVersion}, expected)

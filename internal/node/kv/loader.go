@@ -117,6 +117,9 @@ func (l *Loader) addItem(kind itemKind, reader *codec.Reader, now time.Duration)
 	case itemLeaseDelaySuspension:
 		l.store.leaseDelay.isSuspended = true
 		return nil
+	case itemLossVersion:
+		l.store.lossVersion = ids.Version(reader.ReadUvarint())
+		return nil
 	case itemReserve:
 		l.reserveEnd = reader.ReadUvarint()
 		return nil

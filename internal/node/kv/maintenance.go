@@ -23,6 +23,7 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 		e.writeEvictions()
 	}
 	e.advanceLeaseDelay()
+	e.resumeNamespaces()
 	e.writeReserve()
 	extraCount := min(e.store.table.TakeInsertCount(), maxExtraExpiryCount)
 	batchBytes = min(batchBytes, maxExpiryBytes)

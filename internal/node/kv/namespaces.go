@@ -37,6 +37,10 @@ type namespaceState struct {
 	sweptTags [][]byte
 	// sweepVersion is the version of the last step.
 	sweepVersion ids.Version
+	// jumpVersion is that of the store when resumeNamespaces last listed the heads.
+	jumpVersion ids.Version
+	// hasDeferredLeases is set if a lease delay has kept a lease beyond its deadline.
+	hasDeferredLeases bool
 }
 
 // namespaceTable implements mvcc.Table. Writes see the tail. Reads see the committed state, which has every write that
@@ -57,7 +61,7 @@ func (e *Evaluator) getNamespacePartition(isTail bool) *mvcc.Partition {
 	partition := &state.partition
 	state.table = namespaceTable{e, isTail}
 	partition.Table, partition.Version, partition.CommitVersion = &state.table, e.getNextVersion(), e.store.version
-	partition.JumpVersion, partition.MayGrow = e.store.jumpVersion, e.mayGrow
+	partition.JumpVersion, partition.LossVersion, partition.MayGrow = e.store.jumpVersion, e.store.lossVersion, e.mayGrow
 	partition.BeginCall()
 	return partition
 }
@@ -198,12 +202,36 @@ func (e *Evaluator) hasDominantNamespace() bool {
 
 // expireNamespaceRecord handles a lease or a timer whose deadline has passed.
 func (e *Evaluator) expireNamespaceRecord(key records.Key) {
+	if mvcc.IsLease(key.Name) && e.defersNamespaceLeases() {
+		e.namespaces.hasDeferredLeases = true
+		return
+	}
 	if len(e.entry) > 0 {
 		e.advanceVersion() // Each revision needs a version, so that a version jump exceeds every revision.
 	}
-	state, tag := &e.namespaces, mvcc.Expire(e.getNamespacePartition(true), key)
-	if tag != nil && !slices.ContainsFunc(state.sweptTags, func(other []byte) bool { return bytes.Equal(other, tag) }) {
-		state.sweptTags = append(state.sweptTags, tag)
+	if tag := mvcc.Expire(e.getNamespacePartition(true), key); tag != nil {
+		e.namespaces.startSweep(tag)
+	}
+}
+
+func (s *namespaceState) startSweep(tag []byte) {
+	if !slices.ContainsFunc(s.sweptTags, func(other []byte) bool { return bytes.Equal(other, tag) }) {
+		s.sweptTags = append(s.sweptTags, tag)
+	}
+}
+
+// resumeNamespaces starts the sweeps of the history that a version jump has compacted, and the expiries after a lease delay.
+func (e *Evaluator) resumeNamespaces() {
+	state := &e.namespaces
+	if state.jumpVersion != e.store.jumpVersion {
+		state.jumpVersion = e.store.jumpVersion
+		for _, tag := range mvcc.ListJumpedTags(e.getNamespacePartition(true)) {
+			state.startSweep(tag)
+		}
+	}
+	if state.hasDeferredLeases && !e.defersNamespaceLeases() {
+		state.hasDeferredLeases = false
+		e.store.table.ResetDue()
 	}
 }
 

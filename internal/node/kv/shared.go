@@ -39,13 +39,15 @@ func (e *Evaluator) canJoin(current *tailRecord, permitCount uint32) bool {
 func (e *Evaluator) findHolder(current *tailRecord, token uint64) (holder tailRecord) {
 	if current.isShared() && token < holderNumberBase {
 		e.lookUp(getHolderKey(current.Key.Name, token), &holder)
+		holder.hasEndedToken = e.store.hasEndedToken(&holder.Record)
 	}
 	return holder
 }
 
 // lookUpLease is lookUp for a user's key. If that is shared, and token is that of a holder, it finds the holder.
 func (e *Evaluator) lookUpLease(name []byte, token uint64, found *tailRecord) {
-	if e.lookUp(records.Key{Name: name}, found); found.isShared() && token != 0 {
+	e.lookUp(records.Key{Name: name}, found)
+	if found.hasEndedToken = e.store.hasEndedToken(&found.Record); found.isShared() && token != 0 {
 		if holder := e.findHolder(found, token); holder.exists() && !holder.isRevoked() {
 			*found = holder
 		}
@@ -61,7 +63,7 @@ func (e *Evaluator) findGrant(current *tailRecord, ticket uint64) tailRecord {
 			lease = e.findHolder(current, e.getLink(current.Key.Name, ticket).next)
 		}
 	}
-	if lease.Ticket != ticket {
+	if lease.Ticket != ticket || e.store.hasEndedToken(&lease.Record) {
 		return tailRecord{}
 	}
 	return lease

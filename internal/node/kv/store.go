@@ -40,6 +40,8 @@ type progress struct {
 	evictionPoint ids.Version
 	// jumpVersion is the version that the last jump reached. A client can have seen lost changes below it.
 	jumpVersion ids.Version
+	// lossVersion is the jumpVersion of the last accepted loss that has ended the tokens. The state hash omits both.
+	lossVersion ids.Version
 	// retentionFloor is at least the version of each retained record that has been removed, and at least jumpVersion.
 	// It is higher on a copy whose snapshot lacked it, so the state hash omits it.
 	retentionFloor ids.Version
@@ -178,6 +180,9 @@ func (s *Store) Apply(index ids.LogIndex, entry []byte, now time.Duration) error
 	s.index, s.version, s.entryTimeMs = index, s.version+1, 0
 	for effectIndex := range s.effects {
 		s.applyEffect(&s.effects[effectIndex], now)
+	}
+	if len(s.effects) == 1 && s.effects[0].suspendsLeaseDelay && entry[len(entry)-1] == lossEndingTokens {
+		s.lossVersion = s.version
 	}
 	clear(s.effects)
 	if s.isReplaying {

@@ -90,7 +90,7 @@ func (e *Evaluator) isConditionTrue(condition *api.Condition) bool {
 	case condition.Absent:
 		return !current.exists()
 	case condition.Token != 0:
-		return condition.Token == current.Token
+		return current.acceptsToken(condition.Token)
 	default:
 		return condition.Version == uint64(current.Version)
 	}
@@ -179,7 +179,7 @@ func (e *Evaluator) planOperation(plan *transactionPlan, index int) api.Status {
 		plan.growthBytes += getGrowth(&current, operation.Value) + addedBytes
 		result.Token, result.TtlMs = result.Version, getTTLOrDefault(operation.TtlMs)
 	case operation.Operation == api.Operation_OPERATION_PUT:
-		plan.growthBytes += getGrowth(&current, operation.Value) + addedBytes - len(current.SessionKey)
+		plan.growthBytes += getPutGrowth(&current, operation.Value, operation.SessionKey)
 	case current.exists():
 		plan.growthBytes -= len(operation.Key) + len(current.Value)
 		plan.eventBytes += e.getHandoffBytes(operation.Key)

@@ -45,7 +45,7 @@ func (e *Evaluator) claim(request *api.Request, current *tailRecord, response *a
 		return api.Status_STATUS_NOT_FOUND
 	case !current.isLease() && !current.isShared():
 		return api.Status_STATUS_CONDITION_FAILED
-	case current.Marks&records.MarkOffered == 0 || !bytes.Equal(current.Holder, request.Holder):
+	case current.Marks&records.MarkOffered == 0 || current.hasEndedToken || !bytes.Equal(current.Holder, request.Holder):
 		return api.Status_STATUS_LEASE_HELD
 	case !e.hasReserve() && len(request.SessionKey) > 0:
 		return api.Status_STATUS_QUOTA_EXCEEDED

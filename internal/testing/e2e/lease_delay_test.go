@@ -62,3 +62,14 @@ func (c *testCluster) expectDelayedAcquisition(key, expectedText string) {
 		return status == 1 && strings.Contains(output, expectedText)
 	})
 }
+
+func TestSecondAcceptLossExtendsTheLeaseDelayUntilItHasEnded(t *testing.T) {
+	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 1})
+	c.put(stateKey, "lost")
+	c.acceptLossOfAllCopies(1, "30m")
+	c.mustRun("partition", "accept-loss", "1", "--lease-delay=150m")
+	c.expectLeaseDelay("for another 2h")
+	c.mustRun("lease", "shorten-delay", "0")
+	expectFailure(t, 1, "", "", "partition", "accept-loss", "1", "--lease-delay=150m", c.getEndpointsFlag())
+	c.mustRun("lease", "acquire", leaseKey, "--holder=next")
+}

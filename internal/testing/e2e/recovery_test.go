@@ -185,19 +185,19 @@ func TestLossOfEveryCopyReissuesNoVersionOfARestoredCluster(t *testing.T) {
 	lost := c.createLostState()
 	partition, err := c.Admin().LocatePartition(c.ctx, []byte(stateKey))
 	check(t, err)
-	c.acceptLossOfAllCopies(partition.Partition)
+	c.acceptLossOfAllCopies(partition.Partition, "0")
 	c.expectFenced(lost, client.ErrHistoryLost)
 }
 
 // acceptLossOfAllCopies restarts the three nodes with empty disks, and accepts the loss of partition, which holds stateKey.
-func (c *testCluster) acceptLossOfAllCopies(partition uint64) {
+func (c *testCluster) acceptLossOfAllCopies(partition uint64, leaseDelay string) {
 	nodes := []string{"n1", "n2", "n3"}
 	c.Kill(nodes...)
 	for _, id := range nodes {
 		check(c.t, os.RemoveAll(c.GetProcess(id).DataDirectory))
 	}
 	c.restart(nodes...)
-	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(partition), "--lease-delay=0")
+	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(partition), "--lease-delay="+leaseDelay)
 	// The read also gives the client a version after the jump. Without one, a retried write has an unknown outcome.
 	if _, err := c.client.Get(c.ctx, stateKey); !errors.Is(err, client.ErrNotFound) {
 		c.t.Errorf("Get(%q): error %v, expected %v", stateKey, err, client.ErrNotFound)

@@ -24,7 +24,7 @@ func TestReturnToAnAncestorsBackupRaisesTheVersions(t *testing.T) {
 	}
 	restore(ancestorPath, "the first restore")
 	restore(c.createBackup(), "a restore of the successor")
-	c.acceptLossOfAllCopies(1)
+	c.acceptLossOfAllCopies(1, "0")
 	expectHigherVersion("an accepted loss")
 	restore(ancestorPath, "the return to the ancestor")
 }

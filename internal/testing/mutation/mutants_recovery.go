@@ -4,7 +4,7 @@ package main
 func listRecoveryMutants() []mutant {
 	return []mutant{
 		newMutant("loss-without-lease-delay",
-			substitution{"node", "ids.Version(epoch.VersionFloor), epoch.LeaseDelayMs)", "ids.Version(epoch.VersionFloor), 0)"},
+			substitution{"node", "ids.Version(epoch.VersionFloor), epoch.LeaseDelayMs,", "ids.Version(epoch.VersionFloor), 0,"},
 		).withScenario("lost-lease"),
 		newMutant("loss-without-version-floor",
 			substitution{"node", "kv.EncodeAcceptedLoss(ids.Version(epoch.VersionFloor),", "kv.EncodeAcceptedLoss(0,"},
@@ -14,6 +14,7 @@ func listRecoveryMutants() []mutant {
 		).withScenario("lost-lease"),
 		newMutant("renewal-in-lease-delay",
 			substitution{"node/kv", "(request.StartsTTL() || request.StartsTerm)", "request.StartsTTL() && request.Token == 0"},
+			substitution{"node/kv", "s.lossVersion = s.version", ""},
 		).withScenario("lost-lease"),
 		newMutant("snapshot-omits-lease-delay",
 			substitution{"node/kv", "l.store.leaseDelay.extend(reader.ReadUvarint(), now)", "reader.ReadUvarint()"},

@@ -17,7 +17,7 @@ func listSessionMutants() []mutant {
 			substitution{"clientcore/leases", "attached.setDeadline(deadline)", "_ = attached"},
 		).withScenario(scenario),
 		newMutant("loss-suspends-no-lease-delay",
-			substitution{"node", "kv.EncodeAcceptedLoss(", "kv.EncodeVersionFloor("}).withScenario("lost-attachment"),
+			substitution{"node/kv", "s.leaseDelay.isSuspended || applied.suspendsLeaseDelay", "false"}).withScenario("lost-attachment"),
 		newMutant("snapshot-omits-the-suspension",
 			substitution{"node/kv", "l.store.leaseDelay.isSuspended = true", ""}).withScenario("lost-attachment"),
 		newMutant("lease-delay-counts-its-suspension",

@@ -61,10 +61,11 @@ func (n *namespace) grantLease(lease *wire.NamespaceLease) ([]*wire.NamespaceLea
 }
 
 func (n *namespace) renewLease(id int64) ([]*wire.NamespaceLease, *failure) {
-	ttlSeconds := n.getLeaseTTL(id)
-	if ttlSeconds == 0 {
+	encoded, version := n.Get(n.getKey(kindLease, nil, uint64(id)))
+	if version == 0 || version < n.LossVersion {
 		return nil, failureNoLease
 	}
+	ttlSeconds := decodeTTL(encoded)
 	n.startTTL(id, ttlSeconds)
 	return []*wire.NamespaceLease{{Id: id, TtlSeconds: ttlSeconds}}, nil
 }

@@ -40,6 +40,8 @@ type Partition struct {
 	CommitVersion ids.Version
 	// JumpVersion is the version that the last restore or accepted loss has reached.
 	JumpVersion ids.Version
+	// LossVersion is that of the last accepted loss. No lease from before it is renewed.
+	LossVersion ids.Version
 	// MayGrow is false if a member of the partition exceeds its quota.
 	MayGrow bool
 	workspace
@@ -81,7 +83,9 @@ type namespace struct {
 	head wire.NamespaceHead
 	// hasChanges is set once the call has taken a revision.
 	hasChanges bool
-	budget     budget
+	// hasJumped is set if the stored head precedes JumpVersion, which has compacted all its revisions.
+	hasJumped bool
+	budget    budget
 	// removedBytes is the size of the removals for the change that a sweep examines.
 	removedBytes int
 }
@@ -91,6 +95,9 @@ func GetHeadName(tag []byte) []byte { return append([]byte{byte(kindHead)}, tag.
 
 // IsHead reports whether name is a result of GetHeadName.
 func IsHead(name []byte) bool { return kind(name[0]) == kindHead }
+
+// IsLease reports whether name is that of a lease's record.
+func IsLease(name []byte) bool { return kind(name[0]) == kindLease }
 
 // getTag returns the tag in the name of a record.
 func getTag(name []byte) []byte { return name[1 : bytes.IndexByte(name, '}')+1] }
@@ -108,6 +115,7 @@ func (n *namespace) decodeHead(encoded []byte, version ids.Version) {
 	mustDecode(&n.head, encoded)
 	if version < n.JumpVersion {
 		n.continueAt(n.JumpVersion) // Clients can have seen revisions that are lost.
+		n.head.SweepSequence, n.hasJumped = n.head.FloorSequence, true
 	}
 }
 
@@ -119,7 +127,12 @@ func (n *namespace) continueAt(version ids.Version) {
 
 func (n *namespace) exists() bool { return n.head.Id != 0 && !n.head.IsDeleted }
 
-func (n *namespace) saveHead() { n.Put(n.getKey(kindHead, nil, 0), n.encode(&n.head), 0) }
+func (n *namespace) saveHead() {
+	if n.hasJumped {
+		n.scheduleSweep() // The timer lets a later owner continue it.
+	}
+	n.Put(n.getKey(kindHead, nil, 0), n.encode(&n.head), 0)
+}
 
 func (n *namespace) getKey(recordKind kind, suffix []byte, number uint64) records.Key {
 	name := n.allocate(1 + len(n.tag) + len(suffix))[:0]
@@ -155,13 +168,30 @@ func ListHeads(partition *Partition, startAfter []byte, visit func(name []byte, 
 	if len(startAfter) > 0 {
 		first.Name, first.Number = GetHeadName(fmt.Appendf(nil, "{%s}", startAfter)), 1
 	}
-	for key := range partition.Ascend(first) {
-		if !IsHead(key.Name) {
-			return
-		}
-		n := openNamespace(partition, getTag(key.Name))
+	for n := range ascendNamespaces(partition, first) {
 		if !visit(n.tag[1:len(n.tag)-1], &n.head) {
 			return
+		}
+	}
+}
+
+// ListJumpedTags returns the tags of the namespaces that need a Sweep for a version jump, and have no timer for it.
+func ListJumpedTags(partition *Partition) (tags [][]byte) {
+	for n := range ascendNamespaces(partition, records.Key{Space: records.SpaceNamespace, Name: []byte{byte(kindHead)}}) {
+		if n.hasJumped && n.exists() {
+			tags = append(tags, bytes.Clone(n.tag))
+		}
+	}
+	return tags
+}
+
+// ascendNamespaces yields the namespaces whose heads have the keys from first on.
+func ascendNamespaces(partition *Partition, first records.Key) iter.Seq[*namespace] {
+	return func(yield func(*namespace) bool) {
+		for key := range partition.Ascend(first) {
+			if !IsHead(key.Name) || !yield(openNamespace(partition, getTag(key.Name))) {
+				return
+			}
 		}
 	}
 }
