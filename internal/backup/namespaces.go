@@ -2,9 +2,11 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/fanout"
 	"github.com/epochkv/epochkv/internal/namespace"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -36,15 +38,24 @@ func readNamespaces(ctx context.Context, store fanout.Requester, send fanout.Sen
 	return records, highestVersion, nil
 }
 
-// exportNamespace returns no part for a namespace that has been deleted.
+// exportNamespace returns no part for a namespace that has been deleted. If a compaction overtakes the pages, it reads a
+// snapshot, which also has the history, and takes space in the owner.
 func exportNamespace(ctx context.Context, handle *namespace.Handle) (parts []*wire.NamespaceRestore, version uint64, err error) {
 	for range maxReadCount {
 		parts, version, err = handle.Export(ctx)
-		if failure := namespace.GetFailure(err); failure == wire.NamespaceFailure_NAMESPACE_FAILURE_NO_NAMESPACE {
-			return nil, 0, nil
-		} else if failure != wire.NamespaceFailure_NAMESPACE_FAILURE_COMPACTED {
+		if namespace.GetFailure(err) != wire.NamespaceFailure_NAMESPACE_FAILURE_COMPACTED {
 			break
 		}
+		// An owner of release 0.4.0 rejects this request.
+		if snapshot, readErr := handle.ReadSnapshot(ctx); readErr == nil {
+			parts, version, err = snapshot.Export(ctx)
+			break
+		} else if !errors.Is(readErr, client.ErrHistoryLost) && !errors.Is(readErr, client.ErrInvalid) {
+			return nil, 0, readErr
+		}
+	}
+	if namespace.GetFailure(err) == wire.NamespaceFailure_NAMESPACE_FAILURE_NO_NAMESPACE {
+		return nil, 0, nil
 	}
 	return parts, version, err
 }

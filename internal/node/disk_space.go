@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/node/kv/mvcc"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/storage/wal"
 )
@@ -196,6 +197,12 @@ func isFreeingOrRenewing(request *api.Request) bool {
 	case api.Operation_OPERATION_DELETE, api.Operation_OPERATION_LEASE_RELEASE, api.Operation_OPERATION_LEASE_REVOKE,
 		api.Operation_OPERATION_LOCK_CANCEL, api.Operation_OPERATION_RESOLVE:
 		return true
+	case api.Operation_OPERATION_TRANSACTION:
+		return !slices.ContainsFunc(request.Transaction.GetOperations(), func(operation *api.TransactionOperation) bool {
+			return operation.Operation == api.Operation_OPERATION_PUT || operation.IsGrant()
+		}) && !slices.ContainsFunc(request.Transaction.GetConditions(), func(condition *api.Condition) bool { return condition.Fence != nil })
+	case api.Operation_OPERATION_NAMESPACE_WRITE:
+		return mvcc.IsFreeing(request.Value)
 	default:
 		return request.IsRenewal()
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/epochkv/epochkv/internal/replication"
 )
 
-// An owner streams a snapshot to each LIST of api.ListKind_LIST_KIND_SNAPSHOT. The records that writes replace meanwhile
-// are sent first, and wait in a temporary file if the reader is slower. See journal/backup-stream.md.
+// An owner streams a snapshot to each LIST or NAMESPACE_READ of api.ListKind_LIST_KIND_SNAPSHOT. The records that writes replace
+// meanwhile are sent first, and wait in a temporary file if the reader is slower. See journal/backup-stream.md.
 
 const (
 	// An owner drops an export at its last page, after exportTimeout without a request, if it is the oldest of more than
@@ -67,7 +67,7 @@ func (o *ownerState) answerExport(request *api.Request, response *api.Response) 
 	}
 	x.deadline = o.partition.shard.host.Now() + exportTimeout
 	response.Version, response.CommitVersion = uint64(x.version), uint64(o.partition.store.CommitVersion())
-	response.Records = kv.DecodeUserRecords(x.page)
+	response.Records = kv.DecodeRecords(x.page, request.Key)
 	if response.HasMore = !x.hasLastChunk || x.spilledCount > 0; response.HasMore {
 		response.NextStartAfter = x.getToken(x.pageNumber)
 	} else {

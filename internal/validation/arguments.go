@@ -90,7 +90,7 @@ var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_LEASE_TRANSFER: writeArguments | argumentHolder | argumentTTL,
 	api.Operation_OPERATION_LEASE_CLAIM:    argumentKey | argumentHolder | argumentTTL | argumentSession,
 
-	api.Operation_OPERATION_NAMESPACE_READ:       argumentKey | argumentValue,
+	api.Operation_OPERATION_NAMESPACE_READ:       argumentKey | argumentValue | argumentListKind | argumentStartAfter | argumentAfterVersion,
 	api.Operation_OPERATION_NAMESPACE_WRITE:      argumentKey | argumentValue,
 	api.Operation_OPERATION_NAMESPACE_KEEP_ALIVE: argumentKey | argumentValue,
 	api.Operation_OPERATION_NAMESPACE_WATCH:      argumentKey | argumentValue | argumentWait,

@@ -23,6 +23,8 @@ func checkNamespaceCall(request *api.Request) *rejection {
 		return rejectAsInvalid("namespace %.100q: expected %s, in braces", request.Key, ids.NameRule)
 	case len(request.IdempotencyKey) > 0:
 		return rejectAsInvalid("%v does not accept an idempotency key", request.Operation)
+	case request.ListKind != api.ListKind_LIST_KIND_SNAPSHOT && (request.ListKind != 0 || request.AfterVersion != 0 || len(request.StartAfter) > 0):
+		return rejectAsInvalid("%v accepts list_kind, after_version and start_after only for %v", request.Operation, api.ListKind_LIST_KIND_SNAPSHOT)
 	case request.Operation == api.Operation_OPERATION_NAMESPACE_KEEP_ALIVE:
 		return checkLimit("value", len(request.Value), "bytes", maxKeepAliveBytes)
 	default:

@@ -225,6 +225,6 @@ func listStateMutants() []mutant {
 			insertAfter("node/kv", "{Name: applied.data}); slot != records.NoSlot", " && s.evaluator != nil"),
 		).withScenario("repeated-acquisition"),
 		newMutant("repetition-ignores-lease-end",
-			insertAfter("node/kv", "if lease.Token == response.Token", " || lease.exists()")).withScenario("repeated-acquisition"),
+			insertAfter("node/kv", "if lease.acceptsToken(response.Token)", " || lease.exists()")).withScenario("repeated-acquisition"),
 	}
 }

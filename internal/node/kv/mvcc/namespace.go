@@ -99,6 +99,9 @@ func IsHead(name []byte) bool { return kind(name[0]) == kindHead }
 // IsLease reports whether name is that of a lease's record.
 func IsLease(name []byte) bool { return kind(name[0]) == kindLease }
 
+// HasTag reports whether name is that of a record of the namespace with tag.
+func HasTag(name, tag []byte) bool { return bytes.Equal(getTag(name), tag) }
+
 // getTag returns the tag in the name of a record.
 func getTag(name []byte) []byte { return name[1 : bytes.IndexByte(name, '}')+1] }
 
