@@ -9,7 +9,7 @@ import (
 
 // lastFullySavedVersion is the highest cluster version all of whose kinds of record the backup command of release 0.4.0
 // handles. A later version serves no backup until it either is named here, or lets a newer command identify itself.
-// docs/internals/formats.md has the steps.
+// docs/internals/backup.md has the steps.
 const lastFullySavedVersion = ids.ClusterVersion5
 
 // isIncompleteBackup reports whether request belongs to a backup that could omit or misread a record. Only a backup lists
