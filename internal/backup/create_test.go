@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -157,18 +156,6 @@ func TestSnapshotHasTheValuesThatWereReplacedAheadOfItsReader(t *testing.T) {
 		if value := image.records[fmt.Sprint(index)].GetValue(); !bytes.Equal(value, oldValue) {
 			t.Errorf("key %d has %d bytes, expected its old value", index, len(value))
 		}
-	}
-}
-
-func TestBackupWithoutTheBackgroundClassNamesTheUpgrade(t *testing.T) {
-	source := interceptor{epochkvtest.Start(t).Client, func(request *api.Request) error {
-		request.RequestedClass = 0 // As in the command of release 0.3.0, which saves no namespace.
-		return nil
-	}}
-	path := filepath.Join(t.TempDir(), "backup")
-	_, err := Create(t.Context(), source, path)
-	if _, statErr := os.Stat(path); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "upgrade") || statErr == nil {
-		t.Errorf("Create: error %v, and %v for its file, expected the upgrade and no file", err, statErr)
 	}
 }
 

@@ -37,10 +37,7 @@ func TestRepetitionAfterARestoreAppliesOnce(t *testing.T) {
 	source.requireSuccess(sourceOwner, put)
 	source.requireSuccess(sourceOwner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: key, Value: []byte("second")})
 
-	list := &api.Request{
-		Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS, KeysOnly: true,
-		RequestedClass: api.RequestClass_REQUEST_CLASS_BACKGROUND,
-	}
+	list := &api.Request{Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS, KeysOnly: true}
 	for _, record := range source.requireSuccess(sourceOwner, list).Records {
 		target.requireSuccess(targetOwner, &api.Request{
 			Operation: api.Operation_OPERATION_IDEMPOTENCY_RESTORE, Key: record.Key, IdempotencyHash: record.GetIdempotencyHash(),

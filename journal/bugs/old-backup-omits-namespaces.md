@@ -14,17 +14,18 @@ The command decides what a backup contains, and no server checked that it knew e
 
 ## Fix
 
-Every backup lists the idempotency keys of each partition, and nothing else does. The owner rejects that request unless it has the background class, as it does from 0.4.0 on.
-It also rejects it at any cluster version above `lastFullySavedVersion`. So the next format serves no backup at all, not even to its own command, until somebody has decided which commands are complete.
+The servers reject the protocol version of 0.3.0. For later releases there is a guard: every backup lists the idempotency keys of each partition, and nothing else does.
+The owner rejects that request at any cluster version above `lastFullySavedVersion`. So the next format serves no backup at all, not even to its own command, until somebody has decided which commands are complete.
 
 | Option | Verdict |
 |---|---|
+| Require the background class, which the command sets from 0.4.0 on | Built, and wrong: a client omits the class in a relayed request, so a backup through a tunnel failed. `TestCommandsWorkThroughOneTunnel` showed it. |
 | The command declares its cluster version | 0.4.0 declares none and is complete, and its owners reject an unknown field. A release with a new kind of record can add the field, since 0.5.0 is then too old as well. |
 | The owner exports opaque records | The file would depend on the store's encoding, and a restore would need a second write path. Not built. |
 
 ## Test
 
-`TestBackupWithoutTheBackgroundClassNamesTheUpgrade` and `TestLaterClusterVersionServesNoBackupOfThisRelease`.
+`TestLaterClusterVersionServesNoBackupOfThisRelease`.
 `TestMatrixHasEverySpaceMarkAndFieldOfARecord` and `TestBackupHasEveryKindOfRecord` fail for a new space, field or kind of list that has no row.
 
 ## Cost

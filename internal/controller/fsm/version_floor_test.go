@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -152,5 +153,21 @@ func TestRecoveryCallsOfEarlierCommandsNameTheUpgrade(t *testing.T) {
 		newRestoreCall(nil, false), newRestoreCall(nil, true),
 	} {
 		c.expectRejection(request, "upgrade the epochkv command")
+	}
+}
+
+func TestVersionFloorPassesAnEarlierOneIfAllClocksAreWrongAlike(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newSinglePartitionCluster(t, 3)
+	earlierFloor := c.mustCall(c.newTestCopy(0)).VersionFloor
+	c = newSinglePartitionCluster(t, 3)
+	for _, n := range c.nodes {
+		n.clockError = -time.Hour
+	}
+	c.run(2 * time.Second)
+	request := c.newTestCopy(0)
+	request.Restore.Recovery.WallTimeUs -= time.Hour.Microseconds()
+	if floor := c.mustCall(request).VersionFloor; floor <= earlierFloor {
+		issue.Errorf("floor %d, expected one above %d", floor, earlierFloor)
 	}
 }

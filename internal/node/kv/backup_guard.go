@@ -13,10 +13,9 @@ import (
 const lastFullySavedVersion = ids.ClusterVersion5
 
 // isIncompleteBackup reports whether request belongs to a backup that could omit or misread a record. Only a backup lists
-// the idempotency keys, in each partition, and it has the background class from release 0.4.0 on.
+// the idempotency keys, in each partition. The handshake rejects the commands before release 0.4.0.
 func (e *Evaluator) isIncompleteBackup(request *api.Request) bool {
-	return request.ListKind == api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS && e.clusterVersion >= ids.ClusterVersion4 &&
-		(e.clusterVersion > lastFullySavedVersion || request.RequestedClass != api.RequestClass_REQUEST_CLASS_BACKGROUND)
+	return request.ListKind == api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS && e.clusterVersion > lastFullySavedVersion
 }
 
 func (e *Evaluator) rejectIncompleteBackup(response *api.Response) {

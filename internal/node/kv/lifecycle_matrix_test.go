@@ -352,7 +352,7 @@ func TestLeaseDelayOfAnAcceptedLossIsExtendedOnlyWhileItLasts(t *testing.T) {
 
 func TestLaterClusterVersionServesNoBackupOfThisRelease(t *testing.T) {
 	owner := newTestOwner(t)
-	list := &api.Request{Operation: opList, ListKind: api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS, RequestedClass: api.RequestClass_REQUEST_CLASS_BACKGROUND}
+	list := &api.Request{Operation: opList, ListKind: api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS}
 	owner.call(list, statusOK)
 	owner.evaluator.SetClusterVersion(lastFullySavedVersion + 1)
 	owner.call(list, statusInvalid)

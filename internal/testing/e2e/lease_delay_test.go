@@ -67,6 +67,7 @@ func TestSecondAcceptLossExtendsTheLeaseDelayUntilItHasEnded(t *testing.T) {
 	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 1})
 	c.put(stateKey, "lost")
 	c.acceptLossOfAllCopies(1, "30m")
+	c.expectLeaseDelay("for another 29m")
 	c.mustRun("partition", "accept-loss", "1", "--lease-delay=150m")
 	c.expectLeaseDelay("for another 2h")
 	c.mustRun("lease", "shorten-delay", "0")
