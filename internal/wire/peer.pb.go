@@ -433,18 +433,20 @@ func (x *Relay) GetPayload() []byte {
 	return nil
 }
 
-// SessionCheck concerns the session of one attached record.
+// SessionCheck concerns a session to which records of one partition are attached.
 type SessionCheck struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SessionKey   []byte                 `protobuf:"bytes,1,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
 	SessionToken uint64                 `protobuf:"varint,2,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
-	// partition and slot tell the asking node where that record was.
+	// partition is that of the records. An answer repeats slot, by which a node of release 0.4.0 finds one of them.
 	Partition uint64 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Slot      uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
 	// has_ended, in an answer, states that the session's holder no longer relies on it. That never reverses.
 	HasEnded bool `protobuf:"varint,5,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
 	// remaining_ms, in any other answer, is the time before which the session does not expire.
-	RemainingMs   uint32 `protobuf:"varint,6,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	RemainingMs uint32 `protobuf:"varint,6,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	// asker is the asking node, if the question or its answer passes through a relay. Otherwise it is 0.
+	Asker         uint32 `protobuf:"varint,7,opt,name=asker,proto3" json:"asker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +523,13 @@ func (x *SessionCheck) GetRemainingMs() uint32 {
 	return 0
 }
 
+func (x *SessionCheck) GetAsker() uint32 {
+	if x != nil {
+		return x.Asker
+	}
+	return 0
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
@@ -572,7 +581,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"connection\x18\x01 \x01(\x04R\n" +
 	"connection\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xc6\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xdc\x01\n" +
 	"\fSessionCheck\x12\x1f\n" +
 	"\vsession_key\x18\x01 \x01(\fR\n" +
 	"sessionKey\x12#\n" +
@@ -580,7 +589,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\tpartition\x18\x03 \x01(\x04R\tpartition\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x1b\n" +
 	"\thas_ended\x18\x05 \x01(\bR\bhasEnded\x12!\n" +
-	"\fremaining_ms\x18\x06 \x01(\rR\vremainingMsB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\fremaining_ms\x18\x06 \x01(\rR\vremainingMs\x12\x14\n" +
+	"\x05asker\x18\a \x01(\rR\x05askerB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once

@@ -196,6 +196,7 @@ func (m *SessionCheck) CloneVT() *SessionCheck {
 	r.Slot = m.Slot
 	r.HasEnded = m.HasEnded
 	r.RemainingMs = m.RemainingMs
+	r.Asker = m.Asker
 	if rhs := m.SessionKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -567,6 +568,9 @@ func (this *SessionCheck) EqualVT(that *SessionCheck) bool {
 		return false
 	}
 	if this.RemainingMs != that.RemainingMs {
+		return false
+	}
+	if this.Asker != that.Asker {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1107,6 +1111,11 @@ func (m *SessionCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Asker != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Asker))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RemainingMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingMs))
 		i--
@@ -1452,6 +1461,9 @@ func (m *SessionCheck) SizeVT() (n int) {
 	}
 	if m.RemainingMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingMs))
+	}
+	if m.Asker != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Asker))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3048,6 +3060,25 @@ func (m *SessionCheck) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemainingMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Asker", wireType)
+			}
+			m.Asker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Asker |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4660,6 +4691,25 @@ func (m *SessionCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemainingMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Asker", wireType)
+			}
+			m.Asker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Asker |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
