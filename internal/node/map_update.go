@@ -127,6 +127,9 @@ func (n *Node) handlePeerRoute(route *wire.PeerRoute) error {
 	for _, other := range route.Partitions {
 		update.Revision = min(update.Revision, other.Revision)
 	}
+	for _, node := range route.Nodes {
+		node.IsSecondhand = node.IsSecondhand || ids.Node(node.Node) == n.self
+	}
 	if err := n.handleMapUpdate(update); err != nil {
 		return err
 	}

@@ -58,3 +58,16 @@ func TestOnlyARegisteredSuccessorStopsANodeForGood(t *testing.T) {
 		}
 	}
 }
+
+// The peer can have the record from a controller that has since lost it.
+func TestIncarnationInAPeersRouteDoesNotStopANodeForGood(t *testing.T) {
+	n, recorder := newUnregisteredNode(7)
+	n.self, n.incarnation, n.registry.own = 1, 5, &wire.NodeInfo{}
+	n.setLayout(1)
+	err := n.handlePeerRoute(&wire.PeerRoute{
+		Partitions: []*wire.PartitionInfo{{Partition: 1, Revision: 9}}, Nodes: []*wire.NodeInfo{{Node: 1, Incarnation: 8}},
+	})
+	if _, isPermanent := errors.AsType[host.PermanentError](recorder.cause); err != nil || recorder.cause == nil || isPermanent {
+		t.Errorf("error %v and stop cause %#v, expected one that permits a restart", err, recorder.cause)
+	}
+}
