@@ -43,6 +43,7 @@ The machine becomes the leader only once the doubt is applied. So no code in the
 - I let the leader activate an epoch that had been prepared before the doubt, as the first model did. The search with lost nodes found that it then commits with an acknowledgement of a node that has since been declared lost, after a later epoch has sealed without it.
 - A bootstrap raises a doubt like any start without markers. A member that joined late could raise a second one with its first vote, after `bootstrap` had returned, and the placement would wait for ever. `bootstrap` now waits for the followers' proofs.
 - The first model of the nodes let each learn the doubt in a step of its own, and had not ended at 2 GB. Learning it only when a seal needs it covers the same histories in 1,432,822 states.
+- The first random scenario with a lost disk passed 200 seeds without any doubt, because queued messages told the former owner of its successor. With those dropped, and the other nodes hidden, 7 of 25 fail.
 - Two counterexamples were the models' own: a former leader was checked against later commits, and provisional service lacked the previous owner.
 
 ## Cost

@@ -94,24 +94,52 @@ func (s *simulation) runRollbackRounds(losesDisk bool) {
 			s.schedule(s.drawDelay(s.config.latency), s.backUpControllers)
 		}
 	}
-	var loss *diskLoss
+	roundCount, lossRound := s.drawInt(1, 3), -1
 	if losesDisk {
-		loss, s.toleratesLostIncarnations = &diskLoss{}, true
-		for _, m := range s.nodes {
-			m.takeBackup()
-		}
+		s.toleratesLostIncarnations, lossRound = true, s.drawInt(0, roundCount-1)
 	}
-	for range s.drawInt(1, 3) {
-		i.runRollbackRound(loss)
+	for round := range roundCount {
+		if round == lossRound {
+			i.runDiskLossRound()
+		} else {
+			i.runRollbackRound(!losesDisk)
+		}
 	}
 	s.endRollbacks()
 }
 
-// diskLoss is the state of the one loss of a node's disk in a run.
-type diskLoss struct{ hasOccurred bool }
+// runDiskLossRound hides changes from one member, and then makes the controller and a second member forget them.
+// The other nodes are mostly out of their reach for a while.
+func (i *injector) runDiskLossRound() {
+	members, controllers := i.getMembers(i.getTarget()), listMembers(i.controllers)
+	if i.drawBool(0.5) {
+		i.random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
+	}
+	outdated, damaged := members[0], members[i.drawInt(1, 2)]
+	if i.drawBool(0.7) {
+		i.backUpControllers()
+	}
+	damaged.takeBackup()
+	i.cutMachine(outdated, pick(i.random, i.machines, i.machines, controllers), indefinitely)
+	i.injectFaultsFor(pick(i.random, time.Second, 2*time.Second, 5*time.Second))
 
-// runRollbackRound loses no node's disk if loss is nil.
-func (i *injector) runRollbackRound(loss *diskLoss) {
+	i.reconnect(outdated, i.machines)
+	duration, visible := pick(i.random, 4*time.Second, 8*time.Second), append([]*machine{outdated, damaged}, controllers...)
+	for _, m := range listMembers(i.nodes) {
+		if m != outdated && m != damaged && i.drawBool(0.9) {
+			i.cutMachine(m, visible, duration)
+		}
+	}
+	if i.drawBool(0.3) {
+		i.emptyControllers(controllers)
+	} else {
+		i.rollBackControllers(controllers, false)
+	}
+	i.loseDisk(damaged, i.drawBool(0.5))
+	i.injectFaultsFor(duration)
+}
+
+func (i *injector) runRollbackRound(mayRestoreMarkers bool) {
 	nodes, controllers := listMembers(i.nodes), listMembers(i.controllers)
 	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 	i.random.Shuffle(len(controllers), func(a, b int) { controllers[a], controllers[b] = controllers[b], controllers[a] })
@@ -128,14 +156,6 @@ func (i *injector) runRollbackRound(loss *diskLoss) {
 	i.injectFaultsFor(duration)
 
 	visibleCount := pick(i.random, outdatedCount, i.drawInt(outdatedCount, len(nodes)))
-	if loss != nil && !loss.hasOccurred && i.drawBool(0.8) {
-		// The first node that has seen the changes forgets them, and meets those that have missed them.
-		loss.hasOccurred, visibleCount = true, max(visibleCount, outdatedCount+1)
-		i.loseDisk(nodes[outdatedCount], i.drawBool(0.5))
-		for _, m := range nodes[:outdatedCount] {
-			i.reconnect(m, i.machines)
-		}
-	}
 	duration = pick(i.random, time.Second, 4*time.Second, 8*time.Second)
 	hidden := getEndpoints(nodes[visibleCount:])
 	i.cutLinks(hidden, getEndpoints(controllers), duration)
@@ -148,7 +168,7 @@ func (i *injector) runRollbackRound(loss *diskLoss) {
 	if majority := controllers[:i.drawInt(len(controllers)/2+1, len(controllers))]; i.drawBool(0.3) {
 		i.emptyControllers(majority)
 	} else {
-		i.rollBackControllers(majority, loss == nil && i.drawBool(0.5))
+		i.rollBackControllers(majority, mayRestoreMarkers && i.drawBool(0.5))
 	}
 	i.injectFaultsFor(duration)
 	if i.drawBool(0.5) {
