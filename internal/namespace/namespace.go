@@ -23,6 +23,8 @@ const (
 	DefaultName = "default"
 	// DefaultQuotaBytes is the quota of a namespace whose creation names none.
 	DefaultQuotaBytes = 256 << 20
+	// maxRemainderCount bounds the remainders that share a read.
+	maxRemainderCount = 64
 )
 
 // Error reports a call that its namespace has rejected, and that has had no effect.
@@ -168,22 +170,36 @@ func (h *Handle) Scan(ctx context.Context, scan *wire.NamespaceScan) (*wire.Oper
 
 // CompleteScans reads the remainders in result and in its descendants. It calls reserve with the size of each page.
 func (h *Handle) CompleteScans(ctx context.Context, result *wire.OperationResult, reserve func(byteCount int) error) error {
-	for result.Remainder != nil {
-		page, err := h.Scan(ctx, result.Remainder)
+	for incomplete := appendIncomplete(nil, result); len(incomplete) > 0; {
+		batch, transaction := incomplete[:min(len(incomplete), maxRemainderCount)], new(wire.NamespaceTransaction)
+		for _, scanned := range batch {
+			transaction.Success = append(transaction.Success, &wire.NamespaceOperation{Scan: scanned.Remainder})
+		}
+		pages, err := h.Read(ctx, &wire.NamespaceRead{Transaction: transaction})
 		if err == nil {
-			err = reserve(page.SizeVT())
+			err = reserve(pages.SizeVT())
 		}
 		if err != nil {
 			return err
 		}
-		result.Keys, result.Count, result.Remainder = append(result.Keys, page.Keys...), result.Count+page.Count, page.Remainder
-	}
-	for _, child := range result.Results {
-		if err := h.CompleteScans(ctx, child, reserve); err != nil {
-			return err
+		for index, scanned := range batch {
+			page := pages.Transaction.Results[index]
+			scanned.Keys, scanned.Count, scanned.Remainder = append(scanned.Keys, page.Keys...), scanned.Count+page.Count, page.Remainder
 		}
+		incomplete = slices.DeleteFunc(incomplete, func(scanned *wire.OperationResult) bool { return scanned.Remainder == nil })
 	}
 	return nil
+}
+
+// appendIncomplete appends those of result and its descendants that have a remainder to results.
+func appendIncomplete(results []*wire.OperationResult, result *wire.OperationResult) []*wire.OperationResult {
+	if result.Remainder != nil {
+		results = append(results, result)
+	}
+	for _, child := range result.Results {
+		results = appendIncomplete(results, child)
+	}
+	return results
 }
 
 // ListLeases returns the ID and TTL of each lease that exists throughout the call, with the result of the last page.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/namespace"
+	"github.com/epochkv/epochkv/internal/node/kv/mvcc"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -62,6 +63,9 @@ func (s *Server) runOperation(ctx context.Context, operation *etcdserverpb.Reque
 func (s *Server) Txn(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
 	var converter transactionConverter
 	transaction, err := converter.convertTransaction(request, maxTransactionOperations)
+	if err == nil && converter.writeCount > mvcc.MaxOperationCount {
+		err = rpctypes.ErrGRPCTooManyOps // checkOverlaps compares each put with each deletion.
+	}
 	if err == nil && converter.writeCount > 1 {
 		_, err = checkOverlaps(transaction)
 	}

@@ -84,6 +84,9 @@ func (t namespaceTable) Ascend(first records.Key) iter.Seq2[records.Key, []byte]
 	return func(yield func(records.Key, []byte) bool) {
 		yieldIfPresent := func(key records.Key) bool {
 			value, version := t.Get(key)
+			if version == 0 {
+				t.e.namespaces.partition.SkippedCount++
+			}
 			return version == 0 || yield(key, value)
 		}
 		inserted := t.e.namespaces.insertedNames.Iter()

@@ -119,9 +119,8 @@ func (e *Evaluator) execute(request *api.Request, response *api.Response) {
 	var previousVersion ids.Version
 	if operation.writeKey == nil {
 		start := e.getEntryPosition()
-		if operation.write(e, request, response); len(e.entry) > maxRequestEffectBytes || len(response.Value) > maxResultBytes {
-			e.rejectOversizedWrite(start, response)
-		}
+		operation.write(e, request, response)
+		e.enforceWriteLimits(start, response)
 	} else {
 		e.lookUpLease(request.Key, request.Token, &e.current)
 		previousVersion = e.current.Version

@@ -28,12 +28,24 @@ func (e *Evaluator) getEntryPosition() entryPosition {
 	return entryPosition{len(e.entry), e.pending.writes.Len(), e.tailVersion}
 }
 
-// rejectOversizedWrite discards the effects of a write from start on, and replaces its response.
-func (e *Evaluator) rejectOversizedWrite(start entryPosition, response *api.Response) {
-	*response = api.Response{
-		Status: api.Status_STATUS_TOO_LARGE,
-		Message: fmt.Sprintf("the write needs %d bytes in the log and %d for its result, the limits are %d and %d",
-			len(e.entry), len(response.Value), maxRequestEffectBytes, maxResultBytes),
+// enforceWriteLimits rejects a write of several keys that has exceeded a limit. It then discards the effects from start on,
+// which include no outcome, and replaces response.
+func (e *Evaluator) enforceWriteLimits(start entryPosition, response *api.Response) {
+	switch partition := &e.namespaces.partition; {
+	case partition.IsAbandoned:
+		partition.IsAbandoned = false
+		*response = api.Response{Status: api.Status_STATUS_TOO_LARGE, Message: "the transaction's ranges pass too often over keys that are being deleted"}
+		if start.pendingCount > 0 {
+			response.Status = api.Status_STATUS_OVERLOADED // The deletions can be those of the pending entries.
+		}
+	case len(e.entry) > maxRequestEffectBytes || len(response.Value) > maxResultBytes:
+		*response = api.Response{
+			Status: api.Status_STATUS_TOO_LARGE,
+			Message: fmt.Sprintf("the write needs %d bytes in the log and %d for its result, the limits are %d and %d",
+				len(e.entry), len(response.Value), maxRequestEffectBytes, maxResultBytes),
+		}
+	default:
+		return
 	}
 	e.entry, e.tailVersion, e.hasWallTime, e.freedLocks = e.entry[:start.entryBytes], start.tailVersion, false, nil
 	e.pending.truncate(start.pendingCount)

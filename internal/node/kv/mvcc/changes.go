@@ -20,6 +20,10 @@ func (n *namespace) getVersionRecord(recordKind kind, key []byte, sequence uint6
 	if version == 0 {
 		return nil
 	}
+	if recordKind == kindChange {
+		n.readBytes += len(encoded)
+		n.budget.visitCount -= len(encoded) / bytesPerVisit
+	}
 	change := n.newKeyVersion()
 	mustDecode(change, encoded)
 	return change

@@ -10,6 +10,8 @@ import (
 const (
 	// maxVisitCount bounds the keys and changes that the scans of one call visit, because other partitions share its thread.
 	maxVisitCount = 4096
+	// Reading a change counts as a further visit for each bytesPerVisit, and so does each record that Ascend skips.
+	bytesPerVisit = 4 << 10
 	// resultOverheadBytes estimates the encoding of a wire.KeyVersion without its key and value.
 	resultOverheadBytes = 24
 )
@@ -88,32 +90,44 @@ func (n *namespace) scan(scan *wire.NamespaceScan, result *wire.OperationResult)
 	switch {
 	case sequence != 0:
 	case revision > 0:
+		if n.budget.visitCount <= 0 {
+			result.Remainder = scan
+			return
+		}
 		sequence = n.findSequence(revision+1) - 1
 	case n.hasChanges:
 		revision, sequence = n.head.Revision-1, n.head.Sequence
 	default:
 		revision, sequence = n.head.Revision, n.head.Sequence
 	}
+	setRemainder := func(keys *wire.KeyRange) {
+		result.Remainder = &wire.NamespaceScan{
+			Keys: keys, Revision: revision, Sequence: sequence, Limit: max(scan.Limit-result.Count, 0), OmitsValues: scan.OmitsValues,
+		}
+	}
 	if sequence == 0 {
+		return
+	}
+	if n.budget.visitCount <= 0 {
+		setRemainder(scan.Keys)
 		return
 	}
 	ascend := n.ascendLiveKeys
 	if sequence < n.head.DeletionSequence {
 		ascend = n.ascendAllKeys
 	}
-	initialVisitCount := n.budget.visitCount
+	hasStarted, initialSkippedCount := false, n.SkippedCount
+	defer func() { n.budget.visitCount -= n.SkippedCount - initialSkippedCount }()
 	for key, last := range ascend(scan.Keys) {
 		remainingCount := max(scan.Limit-result.Count, 0)
 		if n.budget.visitCount <= 0 || remainingCount > 0 && n.budget.resultBytes <= 0 {
-			result.Remainder = &wire.NamespaceScan{
-				Keys: scan.Keys, Revision: revision, Sequence: sequence, Limit: remainingCount, OmitsValues: scan.OmitsValues,
-			}
 			// Only a scan that exhausts the budget names a stored key, so the call's size bounds the other remainders.
-			if n.budget.visitCount < initialVisitCount {
+			if setRemainder(scan.Keys); hasStarted {
 				result.Remainder.Keys = &wire.KeyRange{Key: key, End: scan.Keys.GetEnd()}
 			}
 			return
 		}
+		hasStarted = true
 		n.budget.visitCount--
 		change := n.rewind(last, sequence)
 		if !isLive(change) {
@@ -144,6 +158,7 @@ func (n *namespace) readEvents(watch *wire.NamespaceWatch, result *wire.Namespac
 	}
 	if sequence == 0 {
 		sequence = n.findSequence(revision)
+		n.budget.visitCount = maxVisitCount // The search must leave room for the first change.
 	}
 	for ; sequence <= n.head.Sequence; sequence++ {
 		change := n.mustGetChange(sequence)
@@ -171,6 +186,7 @@ func (n *namespace) readEvents(watch *wire.NamespaceWatch, result *wire.Namespac
 func (n *namespace) findStateBeforeRevision(change *wire.KeyVersion) *wire.KeyVersion {
 	previous := change
 	for previous != nil && previous.ModRevision == change.ModRevision {
+		n.budget.visitCount--
 		previous = n.getPredecessor(previous)
 	}
 	if !isLive(previous) {

@@ -16,6 +16,8 @@ const (
 	retentionSlackDivisor = 10
 	// sweptChangeBytes is the charge for examining a change, so that a step which removes nothing is short too.
 	sweptChangeBytes = 32
+	// readCostDivisor converts the bytes whose checksum a step verifies to those of an entry that takes about as long.
+	readCostDivisor = 1 << 10
 	// removalOverheadBytes is the encoding of a record's removal without its name, at versions below 2^35.
 	removalOverheadBytes = 20
 )
@@ -71,9 +73,9 @@ func Sweep(partition *Partition, tag []byte, maxBytes int) (isFinished bool) {
 		return n.sweepDeletedNamespace(maxBytes)
 	}
 	for sweptBytes := 0; sweptBytes < maxBytes && n.head.SweepSequence != 0; {
-		n.removedBytes = 0
+		n.removedBytes, n.readBytes = 0, 0
 		n.sweepNextChange()
-		sweptBytes += max(n.removedBytes, sweptChangeBytes)
+		sweptBytes += max(n.removedBytes, sweptChangeBytes, n.readBytes/readCostDivisor)
 	}
 	if n.saveHead(); n.head.SweepSequence != 0 {
 		return false
@@ -124,12 +126,12 @@ func getRemovalBytes(key records.Key) int { return removalOverheadBytes + len(ke
 func (n *namespace) sweepDeletedNamespace(maxBytes int) (isFinished bool) {
 	var keys []records.Key
 	for _, recordKind := range []kind{kindChange, kindKey, kindTombstone, kindLease, kindLeaseSize, kindAttachment} {
-		for key := range n.ascend(n.getKey(recordKind, nil, 0)) {
+		for key, value := range n.ascend(n.getKey(recordKind, nil, 0)) {
 			if maxBytes <= 0 {
 				break
 			}
 			key = n.getKey(recordKind, key.Name, key.Number)
-			keys, maxBytes = append(keys, key), maxBytes-getRemovalBytes(key)
+			keys, maxBytes = append(keys, key), maxBytes-max(getRemovalBytes(key), len(value)/readCostDivisor)
 		}
 	}
 	// A pending change is invisible to ascend, so the head must have been committed since the deletion.

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"math"
 
 	"github.com/epochkv/epochkv/api"
@@ -18,8 +19,12 @@ const (
 	MaxBulkKeyBytes = 1 << 20
 	// maxWrittenBytes bounds the keys and values that a transaction stores, including the values that it keeps.
 	maxWrittenBytes = api.MaxTransactionBytes
-	// maxOperationCount exceeds what etcd accepts, with all nested transactions.
-	maxOperationCount = 8192
+	// MaxOperationCount bounds the operations that a transaction runs, with all nested transactions.
+	MaxOperationCount = 8192
+	// maxCheckedBytes bounds the stored values that a transaction compares, or reads for a put that keeps a value or a lease.
+	maxCheckedBytes = 64 << 20
+	// From maxSkippedCount records with an uncommitted deletion on, a transaction starts no comparison or deletion of a range.
+	maxSkippedCount = 1 << 16
 )
 
 // keySetSize is the number and the total length of some keys.
@@ -90,10 +95,10 @@ func (p *transactionPlan) addTransaction(transaction *wire.NamespaceTransaction,
 		result.HasSucceeded = result.HasSucceeded && p.isSatisfied(comparison)
 	}
 	branch := getBranch(transaction, result)
-	if p.operationCount += len(branch); p.operationCount > maxOperationCount {
-		return newInvalidFailure("the transaction has more than %d operations", maxOperationCount)
+	if p.operationCount += len(branch); p.operationCount > MaxOperationCount {
+		return newInvalidFailure("the transaction has more than %d operations", MaxOperationCount)
 	}
-	failed := p.compared.check("the comparisons of the transaction")
+	failed := cmp.Or(p.compared.check("the comparisons of the transaction"), p.checkReadBytes())
 	for index := 0; index < len(branch) && failed == nil; index++ {
 		result.Results = append(result.Results, new(wire.OperationResult))
 		switch operation := branch[index]; {
@@ -112,15 +117,30 @@ func (p *transactionPlan) addTransaction(transaction *wire.NamespaceTransaction,
 	return failed
 }
 
+func (p *transactionPlan) checkReadBytes() *failure {
+	if p.readBytes <= maxCheckedBytes {
+		return nil
+	}
+	return newInvalidFailure("the values that the transaction compares or keeps would exceed the limit of %d bytes", maxCheckedBytes)
+}
+
+// ascendWholeRange is ascendLiveKeys for a range that can have no remainder. Beyond maxSkippedCount it abandons the call.
+func (p *transactionPlan) ascendWholeRange(keys *wire.KeyRange) iter.Seq2[[]byte, *wire.KeyVersion] {
+	if p.SkippedCount >= maxSkippedCount && len(keys.GetEnd()) > 0 {
+		p.IsAbandoned, keys = true, nil
+	}
+	return p.ascendLiveKeys(keys)
+}
+
 // isSatisfied reports whether comparison holds for every key in its range. An empty range counts as one absent key.
 func (p *transactionPlan) isSatisfied(comparison *wire.NamespaceComparison) bool {
 	isEmpty := true
-	for key, last := range p.ascendLiveKeys(comparison.Keys) {
+	for key, last := range p.ascendWholeRange(comparison.Keys) {
 		if comparison.Target == wire.NamespaceComparison_VALUE {
 			last = p.mustGetChange(last.Sequence)
 		}
 		p.compared.add(key, 1)
-		if isEmpty = false; !compareKey(comparison, last) || p.compared.count > MaxBulkKeyCount {
+		if isEmpty = false; !compareKey(comparison, last) || p.compared.count > MaxBulkKeyCount || p.readBytes > maxCheckedBytes {
 			return false
 		}
 	}
@@ -172,6 +192,9 @@ func (p *transactionPlan) addPut(put *wire.NamespacePut) *failure {
 		if p.kept[put] = p.mustGetChange(last.Sequence); put.KeepsValue {
 			p.writtenBytes += len(p.kept[put].Value)
 		}
+		if failed := p.checkReadBytes(); failed != nil {
+			return failed
+		}
 	}
 	if p.writtenBytes > maxWrittenBytes {
 		return newInvalidFailure("the transaction would store more than %d bytes", maxWrittenBytes)
@@ -183,7 +206,7 @@ func (p *transactionPlan) addPut(put *wire.NamespacePut) *failure {
 }
 
 func (p *transactionPlan) addDeletion(deletion *wire.NamespaceDeletion) *failure {
-	for key := range p.ascendLiveKeys(deletion.Keys) {
+	for key := range p.ascendWholeRange(deletion.Keys) {
 		p.deleted.add(key, 1)
 		if failed := p.deleted.check("the keys that one call deletes"); failed != nil {
 			return failed
@@ -229,7 +252,7 @@ func (p *transactionPlan) executeDeletion(deletion *wire.NamespaceDeletion, resu
 		p.scan(&wire.NamespaceScan{Keys: deletion.Keys, Limit: math.MaxInt64}, result)
 	}
 	var keys [][]byte
-	for key := range p.ascendLiveKeys(deletion.Keys) {
+	for key := range p.ascendWholeRange(deletion.Keys) {
 		keys = append(keys, key)
 	}
 	for _, key := range keys {

@@ -18,6 +18,17 @@ type workspace struct {
 	// versions holds usedCount messages that are in use, and then spare ones.
 	versions  []*wire.KeyVersion
 	usedCount int
+	callWork
+}
+
+// callWork measures the work of a call that its effects and its result do not show.
+type callWork struct {
+	// SkippedCount counts the records that Table.Ascend has passed because their deletion is uncommitted.
+	SkippedCount int
+	// IsAbandoned is set by a Write that has stopped at maxSkippedCount. The caller must discard its effects and its result.
+	IsAbandoned bool
+	// readBytes is the size of the changes that the call has read. The table verifies the checksum of each.
+	readBytes int
 }
 
 // BeginCall invalidates the result of the partition's last call.
@@ -25,7 +36,7 @@ func (w *workspace) BeginCall() {
 	for _, version := range w.versions[:w.usedCount] {
 		*version = wire.KeyVersion{EarlierSequences: version.EarlierSequences[:0]}
 	}
-	w.buffer, w.usedCount = w.buffer[:0], 0
+	w.buffer, w.usedCount, w.callWork = w.buffer[:0], 0, callWork{}
 }
 
 // allocate returns byteCount bytes of any content.
