@@ -41,6 +41,10 @@ func (s *watchStream) catchUp(ctx context.Context, w *watch) error {
 		w.hasLargeRevision = true
 		s.resumeCatchUp(w, 0)
 		return nil
+	case errors.Is(err, errLargeRevision) && s.mergesFragments:
+		w.hasLargeRevision, w.needsFragments = false, true
+		s.resumeCatchUp(w, 0)
+		return nil
 	case errors.Is(err, errLargeRevision):
 		return s.endWatch(w, result, &etcdserverpb.WatchResponse{CancelReason: fmt.Sprintf(
 			"epochkv: the events of revision %d exceed the limit of %d bytes for one response: watch with fragment, or without prev_kv",
@@ -50,7 +54,7 @@ func (s *watchStream) catchUp(ctx context.Context, w *watch) error {
 	case err != nil:
 		return err
 	}
-	w.hasLargeRevision = false
+	w.hasLargeRevision, w.needsFragments = false, false
 	end := s.resumeCatchUp(w, result.NextRevision)
 	events = slices.DeleteFunc(events, func(event *watchEvent) bool { return event.getRevision() >= end })
 	return s.sendEvents(w, events, s.server.newHeader(s.tenant, result, end-1))
@@ -89,6 +93,7 @@ func (s *watchStream) getRevisionLimit(w *watch) int {
 // it sends the first events of a large revision itself.
 func (s *watchStream) readRevisions(ctx context.Context, w *watch, request *wire.NamespaceWatch) (*namespace.Result, []*watchEvent, error) {
 	var events []*watchEvent
+	sendsFragments := w.request.Fragment || w.needsFragments
 	for byteCount := 0; ; {
 		result, err := s.callOwner(ctx, func(ctx context.Context) (*namespace.Result, error) { return s.calls.Watch(ctx, request, 0) })
 		if err != nil {
@@ -103,9 +108,9 @@ func (s *watchStream) readRevisions(ctx context.Context, w *watch, request *wire
 		switch result.Events, request.FirstSequence = nil, result.NextSequence; {
 		case result.NextSequence == 0:
 			return result, events, nil
-		case !w.request.Fragment && byteCount > s.getRevisionLimit(w):
+		case !sendsFragments && byteCount > s.getRevisionLimit(w):
 			return result, nil, errLargeRevision
-		case w.request.Fragment && byteCount >= maxWatchResponseBytes && len(events) > 1:
+		case sendsFragments && byteCount >= maxWatchResponseBytes && len(events) > 1:
 			// The last event stays, because the response that ends the revision needs one.
 			last := events[len(events)-1]
 			header := s.server.newHeader(s.tenant, result, request.FirstRevision)

@@ -83,6 +83,7 @@ func (s *Server) interceptStream(server any, stream grpc.ServerStream, _ *grpc.S
 		return err
 	}
 	getCaller(ctx).requiresLeader = slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
+	getCaller(ctx).mergesFragments = len(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataClientAPIVersionKey)) > 0
 	return s.runStream(ctx, func(ctx context.Context) error { return handler(server, &countedStream{stream, ctx}) })
 }
 

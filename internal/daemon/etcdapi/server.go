@@ -103,6 +103,8 @@ type caller struct {
 	flow *pacedconn.Flow
 	// requiresLeader ends a stream while its namespace is unavailable.
 	requiresLeader bool
+	// mergesFragments is set for etcd's Go client. It merges fragments that it has not asked for, and hides a cancellation's reason.
+	mergesFragments bool
 	// afterEncoding, if not nil, is called once a response on the caller's stream is encoded, before its write can block.
 	afterEncoding func()
 }

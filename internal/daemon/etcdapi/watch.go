@@ -17,12 +17,14 @@ type watch struct {
 	request *etcdserverpb.WatchCreateRequest
 	keys    *wire.KeyRange
 
-	// Only the stream's goroutine uses the next two fields.
+	// Only the stream's goroutine uses the next three fields.
 
 	// hasSentEvents is cleared at each period of progress notifications.
 	hasSentEvents bool
 	// hasLargeRevision is set while the watch is behind, and its next revision exceeds maxQueuedBytes.
 	hasLargeRevision bool
+	// needsFragments replaces it if no response can hold that revision.
+	needsFragments bool
 
 	// The tenant's mutex guards the fields below.
 

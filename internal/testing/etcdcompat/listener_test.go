@@ -382,3 +382,21 @@ func TestAcceptedLossRaisesTheRevisionAndEndsTheWatches(t *testing.T) {
 		t.Fatalf("revision %d follows %d and the compact revision %d, expected one that comes from the clock", next, revision, response.CompactRevision)
 	}
 }
+
+func TestGoClientGetsPreviousValuesThatNoResponseHolds(t *testing.T) {
+	t.Parallel()
+	const keyCount, valueBytes = 4000, 14_000
+	c := startCluster(t, func(config *localcluster.Config) {
+		config.Prepare = func(process *localcluster.Process) {
+			process.Command = append(process.Command, "--max-buffered-bytes", fmt.Sprint(64<<20))
+		}
+	})
+	etcd := c.connect()
+	c.putKeys(etcd, "k", keyCount, strings.Repeat("v", valueBytes))
+	deleted, err := etcd.Delete(c.ctx, "k", clientv3.WithPrefix())
+	check(t, err)
+	response := <-etcd.Watch(c.ctx, "k", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(deleted.Header.Revision))
+	if len(response.Events) != keyCount || len(response.Events[keyCount-1].PrevKv.Value) != valueBytes {
+		t.Fatalf("the watch has %d events and error %v, expected %d", len(response.Events), response.Err(), keyCount)
+	}
+}
