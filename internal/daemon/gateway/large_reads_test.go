@@ -81,9 +81,11 @@ func runWithLargeValues(t *testing.T, test func(*testing.T, context.Context, *se
 
 func TestOwnerSendsOnlyTheValuesThatHaveRoom(t *testing.T) {
 	get := &api.GetRequest{Key: "key"}
+	transaction := &api.CommitRequest{Operations: []*api.CommitRequest_Operation{{Kind: &api.CommitRequest_Operation_Get{Get: &api.CommitRequest_Key{Key: "key"}}}}}
 	for name, read := range map[string]func(context.Context, *service) (any, error){
 		"Get":      func(ctx context.Context, s *service) (any, error) { return s.Get(ctx, get) },
 		"GetLease": func(ctx context.Context, s *service) (any, error) { return s.GetLease(ctx, get) },
+		"Commit":   func(ctx context.Context, s *service) (any, error) { return s.Commit(ctx, transaction) },
 	} {
 		t.Run(name, func(t *testing.T) { checkLargeReads(t, read) })
 	}

@@ -23,7 +23,7 @@ func (s *service) Commit(ctx context.Context, request *api.CommitRequest) (*api.
 	if err := s.checkSessions(ctx, call.request); err != nil {
 		return nil, err
 	}
-	response, err := s.backend.TryDo(ctx, call.request)
+	response, err := s.sendRequest(ctx, call.request)
 	if result := call.convertFailure(response, err); result != nil {
 		if result.message.Reason == api.Failure_CONDITION_FAILED && response.GetFailedOperationNumber() == 0 {
 			result.message.FailedCondition = new(response.GetFailedCondition())
