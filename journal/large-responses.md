@@ -29,5 +29,5 @@ With that alone, `TestBatchesOfLargeValuesBeginNoEpoch` passed 6 of 6 runs, but 
 ## Limits
 
 - Below cluster version 4 an owner can be of 0.3.0, and reads take no limit. Batches then lack the earlier rounds too, until the upgrade ends.
-- Transactions, `GetLease` and the etcd front end still read without a reservation. The owner's limit for a tenant's pending responses bounds them.
+- Transactions, `GetLease` and the etcd front end read without a reservation [until 0.5.0](bugs/large-reads-lack-a-reservation.md).
 - The controller still measures a node's load in native requests, which omits the gateway's work.
