@@ -62,7 +62,7 @@ These guard a node's own invariants. A client's sizes or counts come near the fo
 |---|---|---|
 | `wal.Log`: a record above 1 GiB | The largest entry, and a message of entries | An entry has at most 48 MiB, and a message ends at 4 MiB and one append. A member's frame cannot exceed the limit either. |
 | `snapshot.Writer`: a chunk above 4 GiB | A chunk and one item | An item is a record or an outcome, of at most 5 MiB. |
-| `datagram`: a ticket above `MaxTicketBytes` | The claims of a certificate | It depends on the cluster's authority, and on no request. It was not examined further. |
+| `datagram`: a ticket above `MaxTicketBytes` | The claims of a certificate | A node issues no larger one, and a client ignores it. |
 | `mvcc`: a missing change, or an invalid stored message | | Only the evaluator writes those records. `FuzzNamespaceAcceptsAnyCall` covers it. |
 | `kv`: an invalid stored record | The name's length has 2 bytes | A name has at most a key, a tag and 9 bytes. |
 | The runtime: a stack above 1 GB | The nesting of a namespace's call | It is [checked before decoding](bugs/etcd-transaction-stalls-owner.md). |
