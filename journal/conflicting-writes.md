@@ -43,7 +43,9 @@ Python has a list of four operations instead of a generated copy. Java needs non
 - The release of a revoked lease fails, but frees the key. So it is not "certain to fail".
 - The owner compared a holder's write with the version of the shared key, which a holder's renewal does not change.
 
-`spec/permit.pml` now has releases and repeated renewals, with a mutant for each rule.
+`spec/permit.pml` now has releases and repeated renewals, with a mutant for each rule, and no violation in 165 million states.
+The simulator's new scenario `ordered-writes` passed 1,800 seeds. `permits` had no violation in 1,800, of which three never met the rejection that its set-up waits for, as under release 0.4.0.
+A record of 3 minutes on real processes, with faults, had no violation, now without the exemption for repeated swaps.
 
 ## Cost
 

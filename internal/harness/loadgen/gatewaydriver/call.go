@@ -32,6 +32,8 @@ func (a *attempt) updateProof(err error) bool {
 		a.permit = rejected.failure.Permit
 	case isRejection && rejected.failure.GetReason() == api.Failure_CONDITION_FAILED && a.ifVersion != 0:
 		a.ifVersion = rejected.failure.Current.GetVersion()
+	case isRejection && rejected.failure.GetReason() == api.Failure_OUTCOME_UNKNOWN && rejected.failure.Current != nil && a.ifVersion != 0:
+		a.ifVersion = rejected.failure.Current.Version // An earlier renewal with the same value has applied.
 	default:
 		return false
 	}
