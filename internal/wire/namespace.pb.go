@@ -744,8 +744,11 @@ type NamespaceScan struct {
 	// sequence, if not 0, selects the state after that change. revision must not exceed that of the state.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// limit bounds the keys that are returned, but not those that are counted.
-	Limit         int64 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	OmitsValues   bool  `protobuf:"varint,5,opt,name=omits_values,json=omitsValues,proto3" json:"omits_values,omitempty"`
+	Limit       int64 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	OmitsValues bool  `protobuf:"varint,5,opt,name=omits_values,json=omitsValues,proto3" json:"omits_values,omitempty"`
+	// is_by_creation tells that the caller sorts or filters the keys by their create revisions, as etcd's locks and elections do.
+	// A lease delay holds back a read with such a scan.
+	IsByCreation  bool `protobuf:"varint,6,opt,name=is_by_creation,json=isByCreation,proto3" json:"is_by_creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +814,13 @@ func (x *NamespaceScan) GetLimit() int64 {
 func (x *NamespaceScan) GetOmitsValues() bool {
 	if x != nil {
 		return x.OmitsValues
+	}
+	return false
+}
+
+func (x *NamespaceScan) GetIsByCreation() bool {
+	if x != nil {
+		return x.IsByCreation
 	}
 	return false
 }
@@ -1742,13 +1752,14 @@ const file_internal_wire_namespace_proto_rawDesc = "" +
 	"\x04scan\x18\x01 \x01(\v2\x1b.epochkv.wire.NamespaceScanR\x04scan\x12,\n" +
 	"\x03put\x18\x02 \x01(\v2\x1a.epochkv.wire.NamespacePutR\x03put\x12;\n" +
 	"\bdeletion\x18\x03 \x01(\v2\x1f.epochkv.wire.NamespaceDeletionR\bdeletion\x12D\n" +
-	"\vtransaction\x18\x04 \x01(\v2\".epochkv.wire.NamespaceTransactionR\vtransaction\"\xac\x01\n" +
+	"\vtransaction\x18\x04 \x01(\v2\".epochkv.wire.NamespaceTransactionR\vtransaction\"\xd2\x01\n" +
 	"\rNamespaceScan\x12*\n" +
 	"\x04keys\x18\x01 \x01(\v2\x16.epochkv.wire.KeyRangeR\x04keys\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12!\n" +
-	"\fomits_values\x18\x05 \x01(\bR\vomitsValues\"\xb9\x01\n" +
+	"\fomits_values\x18\x05 \x01(\bR\vomitsValues\x12$\n" +
+	"\x0eis_by_creation\x18\x06 \x01(\bR\fisByCreation\"\xb9\x01\n" +
 	"\fNamespacePut\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +

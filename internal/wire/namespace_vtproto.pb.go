@@ -217,6 +217,7 @@ func (m *NamespaceScan) CloneVT() *NamespaceScan {
 	r.Sequence = m.Sequence
 	r.Limit = m.Limit
 	r.OmitsValues = m.OmitsValues
+	r.IsByCreation = m.IsByCreation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -784,6 +785,9 @@ func (this *NamespaceScan) EqualVT(that *NamespaceScan) bool {
 		return false
 	}
 	if this.OmitsValues != that.OmitsValues {
+		return false
+	}
+	if this.IsByCreation != that.IsByCreation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1764,6 +1768,16 @@ func (m *NamespaceScan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsByCreation {
+		i--
+		if m.IsByCreation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.OmitsValues {
 		i--
@@ -2797,6 +2811,9 @@ func (m *NamespaceScan) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
 	}
 	if m.OmitsValues {
+		n += 2
+	}
+	if m.IsByCreation {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4549,6 +4566,26 @@ func (m *NamespaceScan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsValues = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsByCreation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsByCreation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8019,6 +8056,26 @@ func (m *NamespaceScan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OmitsValues = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsByCreation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsByCreation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

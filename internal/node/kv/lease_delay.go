@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/node/kv/mvcc"
 )
 
 // leaseDelayCheckpointInterval bounds the part of a lease delay that a restart or a snapshot transfer repeats.
@@ -147,8 +148,12 @@ func (e *Evaluator) defersNamespaceLeases() bool {
 
 // isHeldBack reports whether the lease delay rejects request. That includes renewals, and repetitions with a stored
 // outcome: a lease that this partition still has can have ended in the missing writes, and have had a successor.
+// It also includes a read of an etcd lock's queue, whose first key can be an earlier one of a caller that now only waits.
 func (e *Evaluator) isHeldBack(request *api.Request) bool {
-	return e.store.leaseDelay.isActive() && (request.StartsTTL() || request.StartsTerm) && !request.IsRestore
+	if !e.store.leaseDelay.isActive() || request.IsRestore {
+		return false
+	}
+	return request.StartsTTL() || request.StartsTerm || request.Operation == api.Operation_OPERATION_NAMESPACE_READ && mvcc.ReadsQueue(request.Value)
 }
 
 func (e *Evaluator) rejectDuringLeaseDelay(response *api.Response) {

@@ -294,6 +294,20 @@ func TestNoKeyChangesHandsDuringTheLeaseDelay(t *testing.T) {
 	}
 }
 
+func TestLeaseDelayHoldsBackOnlyTheReadsOfALockQueue(t *testing.T) {
+	owner := newNamespaceOwner(t)
+	owner.write(newPutWrite("lock/waiter", "", 0), failureNone)
+	newRead := func(isByCreation bool) *api.Request {
+		scan := &wire.NamespaceOperation{Scan: &wire.NamespaceScan{Keys: allNamespaceKeys, IsByCreation: isByCreation}}
+		return newNamespaceRequest(t, api.Operation_OPERATION_NAMESPACE_READ, &wire.NamespaceRead{Transaction: newNamespaceTransaction(scan)})
+	}
+	owner.beginLeaseDelay(time.Minute)
+	owner.call(newRead(true), statusOverloaded)
+	owner.call(newRead(false), statusOK)
+	owner.advanceClock(time.Minute)
+	owner.call(newRead(true), statusOK)
+}
+
 func TestNoKindGrowsAboveAQuotaBeyondTheReserve(t *testing.T) {
 	for name, create := range storedKinds {
 		owner := newTestOwner(t)

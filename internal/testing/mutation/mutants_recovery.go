@@ -13,7 +13,7 @@ func listRecoveryMutants() []mutant {
 			substitution{"node/kv", "else if e.store.leaseDelay.isActive()", "else if false"},
 		).withScenario("lost-lease"),
 		newMutant("renewal-in-lease-delay",
-			substitution{"node/kv", "(request.StartsTTL() || request.StartsTerm)", "request.StartsTTL() && request.Token == 0"},
+			substitution{"node/kv", "request.StartsTTL() || request.StartsTerm ||", "request.StartsTTL() && request.Token == 0 ||"},
 			substitution{"node/kv", "s.lossVersion = s.version", ""},
 		).withScenario("lost-lease"),
 		newMutant("snapshot-omits-lease-delay",
