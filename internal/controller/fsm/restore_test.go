@@ -110,7 +110,7 @@ func TestOverlappingRestoreOfAnEarlierReleaseKeepsTheLongerLeaseDelay(t *testing
 func TestLostLeaseDelayOfABegunRestoreIsRecoveredFromAReport(t *testing.T) {
 	c := newClusterAwaitingRestore(t)
 	c.mustCall(newRestoreCall(c.newRecovery(time.Second), false, 7))
-	rollBack := c.takeSnapshotForMajorityLoss()
+	rollBack := c.takeSnapshot()
 	expected := c.mustCall(newRestoreCall(c.newRecovery(time.Hour), false, 8)).Status.Restore
 	rollBack()
 	c.nodes[0].restore = expected
