@@ -27,6 +27,8 @@ and the asker checks that the record there still has that session. A new owner f
 
 A session can also end early. Its owner remembers who has asked in the last 20 to 40 s, and tells them. If that is lost, the keys are free after at most 15 s.
 
+The owner has since got an index, and [asks once for each session](asking-once-for-each-session.md).
+
 ## Two cases that the rule does not cover
 
 **Revoking an attached lease.** A reservation lasts until the holder's deadline, which here never comes, and the holder sends nothing by which it could learn of the revocation.

@@ -86,7 +86,7 @@ func assembleNode(config Config, h host.StrandHost) *Node {
 		responder:    responder{environment: e, peers: n.peers.outboxes},
 		partitionMap: &n.partitionMap, controller: &n.controller, hasCopy: n.partitions.hasCopy,
 	}
-	n.sessions = sessionChecker{node: n, unansweredSince: map[routing.Partition]time.Duration{}}
+	n.sessions = sessionChecker{node: n, askedPartitions: map[routing.Partition]*askedPartition{}}
 	n.log.nodeWriter = n.log.addWriter(h)
 	n.ledger = admission.NewLedger[replyAddress](admission.Limits{
 		Client: config.ClientLimits, MaxPendingCount: e.tuning.MaxPendingCount, MaxPendingBytes: e.tuning.MaxPendingBytes,

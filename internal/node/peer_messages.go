@@ -109,7 +109,7 @@ func (s *outboxSet) handleHeader(message *wire.PeerMessage) *peer {
 func hasNodeItems(message *wire.PeerMessage) bool {
 	return message.SnapshotChunk != nil || message.BulkRound != 0 ||
 		len(message.SnapshotReplies)+len(message.RelayedRequests)+len(message.RelayedResponses) > 0 ||
-		len(message.SessionQueries)+len(message.SessionAnswers) > 0
+		len(message.SessionQueries)+len(message.SessionAnswers)+len(message.ChangedSessionPartitions) > 0
 }
 
 // handleNodeItems handles the snapshot transfers and the relays in message.

@@ -87,8 +87,10 @@ type PeerMessage struct {
 	// again if a session ends within 20 s.
 	SessionQueries []*SessionCheck `protobuf:"bytes,150,rep,name=session_queries,json=sessionQueries,proto3" json:"session_queries,omitempty"`
 	SessionAnswers []*SessionCheck `protobuf:"bytes,151,rep,name=session_answers,json=sessionAnswers,proto3" json:"session_answers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// changed_session_partitions have split or begun another epoch since the receiver asked about their sessions.
+	ChangedSessionPartitions []uint64 `protobuf:"varint,152,rep,packed,name=changed_session_partitions,json=changedSessionPartitions,proto3" json:"changed_session_partitions,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -380,6 +382,13 @@ func (x *PeerMessage) GetSessionAnswers() []*SessionCheck {
 	return nil
 }
 
+func (x *PeerMessage) GetChangedSessionPartitions() []uint64 {
+	if x != nil {
+		return x.ChangedSessionPartitions
+	}
+	return nil
+}
+
 // Relay is a client's request or response on its way through a node that is not the owner.
 type Relay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -534,7 +543,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1cinternal/wire/snapshot.proto\"\xa0\r\n" +
+	"\x18internal/wire/peer.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1cinternal/wire/snapshot.proto\"\xdf\r\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -576,7 +585,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x10lacks_controller\x181 \x01(\bR\x0flacksController\x12\x18\n" +
 	"\apadding\x182 \x01(\fR\apadding\x12D\n" +
 	"\x0fsession_queries\x18\x96\x01 \x03(\v2\x1a.epochkv.wire.SessionCheckR\x0esessionQueries\x12D\n" +
-	"\x0fsession_answers\x18\x97\x01 \x03(\v2\x1a.epochkv.wire.SessionCheckR\x0esessionAnswersJ\x05\bn\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01\"A\n" +
+	"\x0fsession_answers\x18\x97\x01 \x03(\v2\x1a.epochkv.wire.SessionCheckR\x0esessionAnswers\x12=\n" +
+	"\x1achanged_session_partitions\x18\x98\x01 \x03(\x04R\x18changedSessionPartitionsJ\x05\bn\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01\"A\n" +
 	"\x05Relay\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x01 \x01(\x04R\n" +

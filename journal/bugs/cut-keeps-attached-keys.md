@@ -15,8 +15,10 @@ Trigger: The owner of a key does not reach the owner of its session's partition.
 
 ## Fix
 
-**Open.** Proposed: Send an unanswered question through a replica, or let a replica answer it.
+A repeated question also goes through one of the replicas, in turn, and the answer and any later notice return by the same path.
+A replica does not answer by itself: a diverged copy could then end a live session.
+If the cut begins after the last question, the notice of a close is lost, and the keys are free after the next question, within 15 s.
 
 ## Test
 
-`TestEndedSessionFreesItsKeyAcrossACutLink` is an expected failure.
+`TestEndedSessionFreesItsKeyAcrossACutLink`.

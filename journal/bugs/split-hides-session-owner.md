@@ -15,8 +15,8 @@ Trigger: Nodes lack the whole map, as above 2,048 partitions. The session's part
 
 ## Fix
 
-**Open.** Proposed: Let a node say that it does not serve the session's key, and query the route on that answer.
+Unanswered questions are counted for each session, and a repeated one queries the route. Answers about other sessions no longer matter.
 
 ## Test
 
-`TestEndedSessionFreesItsKeyAfterASplitAndAMove` is an expected failure.
+`TestEndedSessionFreesItsKeyAfterASplitAndAMove`.

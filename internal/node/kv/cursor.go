@@ -202,7 +202,7 @@ func (c *Cursor) appendRecord(chunk []byte, slot records.Slot, encoded []byte, n
 	}
 	c.visitedHash += xxh3.Hash(encoded)
 	var remaining time.Duration
-	if deadline := c.store.table.GetDeadline(slot); deadline != records.NoDeadline {
+	if deadline := c.store.table.GetDeadline(slot); deadline != records.NoDeadline && !records.IsSuspended(deadline) {
 		remaining = max(deadline-now, 0)
 	}
 	if startTime := c.store.table.GetStartTime(slot); startTime != 0 {

@@ -7,8 +7,12 @@ import (
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
-// maxExtraExpiryCount bounds the expiries that an entry takes beyond its size.
-const maxExtraExpiryCount = 16 << 10
+const (
+	// maxExtraExpiryCount bounds the expiries that an entry takes beyond its size.
+	maxExtraExpiryCount = 16 << 10
+	// maxKeptRecordCount bounds the due records that one call examines without adding to the entry, such as attached ones.
+	maxKeptRecordCount = 16 << 10
+)
 
 // NextMaintenanceEntry returns an entry of expiries or an outcome eviction, which must be appended as the next entry,
 // or nil. During a backlog, the entry exceeds batchBytes by one expiry for each record that was inserted since the last
@@ -19,6 +23,7 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 	e.beginCall(now)
 	e.expireMarks()
 	e.expireSessionState()
+	e.resumeEndedRecords()
 	if e.evictionVersion <= e.store.version {
 		e.writeEvictions()
 	}
@@ -27,7 +32,8 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 	e.writeReserve()
 	extraCount := min(e.store.table.TakeInsertCount(), maxExtraExpiryCount)
 	batchBytes = min(batchBytes, maxExpiryBytes)
-	for len(e.entry) < batchBytes || e.hasBacklog && extraCount > 0 && len(e.entry) < maxExpiryBytes {
+	keptCount := 0
+	for keptCount < maxKeptRecordCount && (len(e.entry) < batchBytes || e.hasBacklog && extraCount > 0 && len(e.entry) < maxExpiryBytes) {
 		if len(e.entry) >= batchBytes {
 			extraCount--
 		}
@@ -39,7 +45,10 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 		last := len(e.due) - 1
 		slot := e.due[last]
 		e.due = e.due[:last]
-		e.expire(slot)
+		entryBytes := len(e.entry)
+		if e.expire(slot); len(e.entry) == entryBytes {
+			keptCount++
+		}
 	}
 	e.hasBacklog = len(e.entry) >= batchBytes
 	e.sweepNamespace(batchBytes)
@@ -98,7 +107,6 @@ func (e *Evaluator) expire(slot records.Slot) {
 	default:
 		e.write(&records.Record{Key: current.Key, IsRemoved: true}, api.EventType_EVENT_TYPE_EXPIRE)
 	}
-	delete(e.sessions.ended, slot)
 	e.handOffLocks() // The grant counts toward the entry's size.
 	if current.isHolder() && len(e.entry) > entryBytes {
 		e.advanceVersion() // The next holder's expiry writes the shared key again.

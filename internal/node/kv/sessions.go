@@ -9,8 +9,8 @@ import (
 )
 
 // A session is a lease, in any partition. An attached record ends only after that partition has committed the end of
-// the session's token, which never reverses. So its deadline is not that of a TTL, but the time at which its owner next
-// asks. The questions and answers are not replicated, and any can be lost. See journal/sessions.md and spec/session.pml.
+// the session's token, which never reverses. So it has no TTL, and its owner asks about its session (watched_sessions.go).
+// The questions and answers are not replicated, and any can be lost. See journal/sessions.md and spec/session.pml.
 
 const (
 	// sessionRetryInterval follows a question that gets no answer.
@@ -19,25 +19,28 @@ const (
 	maxSessionCheckInterval = 15 * time.Second
 	// sessionAskerRetention is the least time for which a session's owner remembers who has asked.
 	sessionAskerRetention = 20 * time.Second
-	// maxPendingSessionChecks bounds the questions of one partition that the node has not taken.
-	maxPendingSessionChecks = 4096
 )
 
-// SessionCheck is a question about the session of an attached record, or its answer.
+// SessionCheck is a question about a session to which records are attached, or its answer.
 type SessionCheck struct {
 	SessionKey   []byte
 	SessionToken uint64
 	Asker        SessionAsker
+	// RetryCount is the number of questions about the session since the last answer, without this one.
+	RetryCount uint32
 	// HasEnded and Remaining belong to the answer.
 	HasEnded  bool
 	Remaining time.Duration
 }
 
-// SessionAsker locates an attached record. The evaluator sets only Slot.
+// SessionAsker is the receiver of an answer. It is zero in the evaluator's own questions.
 type SessionAsker struct {
 	Partition uint64
 	Node      uint32
-	Slot      records.Slot
+	// Relay is the node through which the question has come, or 0.
+	Relay uint32
+	// Slot is set by a node of release 0.4.0, which asks for each record.
+	Slot records.Slot
 }
 
 // sessionNotice is one answer for each of askers, of which there is at least one.
@@ -48,41 +51,17 @@ type sessionNotice struct {
 
 // sessionState is an owner's knowledge of sessions.
 type sessionState struct {
-	// questions and notices wait for TakeSessionChecks.
-	questions []SessionCheck
-	notices   []sessionNotice
-	// ended holds the answers that have ended the sessions of records, until their expiry. Consecutive answers about one
-	// session share lastEnded.
-	ended     map[records.Slot]*SessionCheck
-	lastEnded *SessionCheck
+	watched watchedSessions
+	// notices wait for TakeSessionChecks.
+	notices []sessionNotice
 	// askers holds two generations of those who have asked about the partition's own sessions, by token.
 	askers    [2]map[uint64][]SessionAsker
 	rotatedAt time.Duration
 }
 
-// isAttached reports whether the deadline of record is the time of a question. A waiter and an unrenewed grant have a TTL.
+// isAttached reports whether record ends with its session. A waiter and an unrenewed grant have a TTL.
 func isAttached(record *records.Record) bool {
 	return record.SessionToken != 0 && (record.Key.Space == records.SpaceUser || isHolderKey(record.Key)) && !isUnrenewedGrant(record)
-}
-
-func (c *SessionCheck) isAbout(record *records.Record) bool {
-	return isAttached(record) && record.SessionToken == c.SessionToken && bytes.Equal(record.SessionKey, c.SessionKey)
-}
-
-// hasSessionEnded reports whether the due attached record may be removed. Otherwise it asks about its session.
-func (e *Evaluator) hasSessionEnded(record *tailRecord) bool {
-	s := &e.sessions
-	if answer, exists := s.ended[record.slot]; exists && answer.isAbout(&record.Record) {
-		return true
-	}
-	delete(s.ended, record.slot)
-	if len(s.questions) < maxPendingSessionChecks {
-		s.questions = append(s.questions, SessionCheck{
-			SessionKey: bytes.Clone(record.SessionKey), SessionToken: record.SessionToken, Asker: SessionAsker{Slot: record.slot},
-		})
-	}
-	e.store.table.SetDeadline(record.slot, e.now+sessionRetryInterval)
-	return false
 }
 
 // TakeSessionChecks removes and visits up to maxCount questions and answers, and returns their number.
@@ -97,10 +76,7 @@ func (e *Evaluator) TakeSessionChecks(maxCount int, visit func(SessionCheck)) (c
 		}
 		visit(answer)
 	}
-	for ; len(s.questions) > 0 && count < maxCount; count++ {
-		visit(popFirst(&s.questions))
-	}
-	return count
+	return count + e.takeSessionQuestions(maxCount-count, visit)
 }
 
 // popFirst removes and returns the first element of queue. The last one releases its memory.
@@ -165,35 +141,10 @@ func (e *Evaluator) noteLeaseEnd(lease *records.Record, event api.EventType) {
 	}
 }
 
-// HandleSessionAnswer takes an answer to a question of any owner of the partition.
-func (e *Evaluator) HandleSessionAnswer(answer SessionCheck, now time.Duration) {
-	slot, table := answer.Asker.Slot, e.store.table
-	if slot == records.NoSlot || table.GetDeadline(slot) == records.NoDeadline {
-		return
-	}
-	var record records.Record
-	if record.MustDecode(table.Get(slot)); !answer.isAbout(&record) {
-		return
-	}
-	if s := &e.sessions; answer.HasEnded {
-		if s.ended == nil {
-			s.ended = map[records.Slot]*SessionCheck{}
-		}
-		if s.lastEnded == nil || !s.lastEnded.isAbout(&record) {
-			s.lastEnded = &SessionCheck{SessionKey: bytes.Clone(answer.SessionKey), SessionToken: answer.SessionToken}
-		}
-		s.ended[slot] = s.lastEnded
-		now -= e.expiryMargin
-	}
-	if _, hasEnded := e.sessions.ended[slot]; !hasEnded || answer.HasEnded {
-		table.SetDeadline(slot, now+answer.Remaining)
-	}
-}
-
-// expireSessionState forgets old askers, and the answers for records that have been removed or rewritten.
+// expireSessionState forgets old askers.
 func (e *Evaluator) expireSessionState() {
 	if s := &e.sessions; e.now-s.rotatedAt >= sessionAskerRetention {
-		s.askers, s.ended, s.rotatedAt = [2]map[uint64][]SessionAsker{nil, s.askers[0]}, nil, e.now
+		s.askers, s.rotatedAt = [2]map[uint64][]SessionAsker{nil, s.askers[0]}, e.now
 	}
 }
 

@@ -27,8 +27,10 @@ func newSessionPair(t *testing.T) *sessionPair {
 	return p
 }
 
-func (p *sessionPair) attach(request *api.Request) {
-	request.SessionKey, request.SessionToken = []byte("host"), p.token
+func (p *sessionPair) attach(request *api.Request) { p.attachTo("host", request) }
+
+func (p *sessionPair) attachTo(sessionKey string, request *api.Request) {
+	request.SessionKey, request.SessionToken = []byte(sessionKey), p.token
 	request.SessionProof = validation.ComputeSessionProof(request.SessionKey, p.token)
 	p.jobs.call(request, statusOK)
 }

@@ -5,7 +5,7 @@ func listSessionMutants() []mutant {
 	const scenario = "host-faults"
 	return []mutant{
 		newMutant("session-ends-without-an-answer",
-			substitution{"node/kv", "exists && answer.isAbout(&record.Record) {", "exists && answer.isAbout(&record.Record) || true {"},
+			substitution{"node/kv", "return session.hasEnded", "return true"},
 		).withScenario(scenario),
 		newMutant("session-ignores-its-reservation",
 			substitution{"node/kv", "{Name: name}, getReservationKey(name), ", "{Name: name}, "}).withScenario(scenario),

@@ -126,7 +126,6 @@ func TestAttachedLockIsFreedAfterAFailedReleaseByToken(t *testing.T) {
 }
 
 func TestEndedSessionFreesItsKeyAcrossACutLink(t *testing.T) {
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		s.config.clientCount, s.config.nodeCount, s.config.partitionCount = 0, 6, 2
 		s.startCluster()
@@ -138,7 +137,7 @@ func TestEndedSessionFreesItsKeyAcrossACutLink(t *testing.T) {
 		s.cutLinks([]*endpoint{&keyOwner.endpoint}, []*endpoint{&s.getOwner(s.locateKey(sessionKey)).endpoint}, indefinitely)
 		c.closeSession(session)
 		if !s.isFreedWithin(attachedKey, 2*attachedKeyTimeout) {
-			issue.Errorf("the key is held %v after the end of its session, expected at most %v", 2*attachedKeyTimeout, attachedKeyTimeout)
+			t.Errorf("the key is held %v after the end of its session, expected at most %v", 2*attachedKeyTimeout, attachedKeyTimeout)
 		}
 	})
 }
@@ -146,7 +145,6 @@ func TestEndedSessionFreesItsKeyAcrossACutLink(t *testing.T) {
 func TestEndedSessionFreesItsKeyAfterASplitAndAMove(t *testing.T) {
 	const liveSessionCount = 50
 	t.Parallel()
-	issue := xfail.Mark(t)
 	// About one seed in seven refreshes the map by chance.
 	runSeeds(t, Scenario{run: func(s *simulation) {
 		s.config.clientCount, s.config.nodeCount, s.config.partitionCount, s.config.policy.MaxSharedPartitions = 0, 6, 2, 1
@@ -183,7 +181,53 @@ func TestEndedSessionFreesItsKeyAfterASplitAndAMove(t *testing.T) {
 		c.closeSession(options.Session)
 		s.runFor(2 * attachedKeyTimeout)
 		if s.requireAnswer(s.addClient(), newGetRequest(jobKey)).Err == nil {
-			issue.Errorf("the key is held %v after the end of its session, expected at most %v", 2*attachedKeyTimeout, attachedKeyTimeout)
+			t.Errorf("the key is held %v after the end of its session, expected at most %v", 2*attachedKeyTimeout, attachedKeyTimeout)
 		}
 	}}, cmp.Or(*seedCount, 4))
+}
+
+func TestSessionClosedAfterAChangeOfOwnerFreesItsKeyAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, changeOwner := range map[string]func(s *simulation, sessionKey string){
+		"move": func(s *simulation, sessionKey string) {
+			info := s.locateKey(sessionKey)
+			members := s.getMembers(info)
+			successor := members[slices.IndexFunc(members, func(member *machine) bool { return member != s.getOwner(info) })]
+			s.requestChange(wire.NewMoveRequest(info.Partition, successor.name))
+			s.waitUntil(maxOutage, "the move", func() bool { return s.getOwner(s.locateKey(sessionKey)) == successor })
+		},
+		"failover": func(s *simulation, sessionKey string) {
+			owner := s.getOwner(s.locateKey(sessionKey))
+			owner.kill(indefinitely)
+			s.waitUntil(maxOutage, "the failover", func() bool { return s.getOwner(s.locateKey(sessionKey)) != owner })
+		},
+		"split": func(s *simulation, _ string) { s.splitTarget() },
+	} {
+		for _, maxSharedPartitions := range []int{1, 2048} {
+			t.Run(fmt.Sprint(name, "/", maxSharedPartitions), func(t *testing.T) {
+				runWithTwoSeeds(t, func(s *simulation) {
+					s.config.policy.MaxSharedPartitions = maxSharedPartitions
+					s.closeSessionAfterChange(changeOwner)
+				})
+			})
+		}
+	}
+}
+
+// closeSessionAfterChange requires that a session which is closed just after changeOwner frees its key within a second.
+func (s *simulation) closeSessionAfterChange(changeOwner func(s *simulation, sessionKey string)) {
+	s.config.clientCount, s.config.nodeCount, s.config.partitionCount = 0, 6, 2
+	s.startCluster()
+	sessionKey := s.findHostKey("session", func(key string) bool { return s.locateKey(key).Partition == s.getTarget().Partition })
+	jobKey := s.findHostKey("job", func(key string) bool { return s.locateKey(key).Partition != s.getTarget().Partition })
+	c := s.addClient()
+	session := c.requireSession(sessionKey, time.Minute)
+	c.requireLease(jobKey, clientcore.LeaseOptions{TTL: s.config.leaseTTL, Session: session})
+	// A query of the client would refresh the map of the key's owner.
+	s.cutLinks([]*endpoint{&c.endpoint}, getEndpoints(s.getMembers(s.locateKey(jobKey))), indefinitely)
+	s.runFor(2 * time.Second)
+	changeOwner(s, sessionKey)
+	c.closeSession(session)
+	s.runFor(time.Second)
+	s.require(errors.Is(s.requireAnswer(s.addClient(), newGetRequest(jobKey)).Err, clientcore.ErrNotFound), "the key is held 1 s after the end of its session")
 }

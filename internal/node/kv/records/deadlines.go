@@ -8,6 +8,9 @@ import (
 // NoDeadline is the deadline of a record that never expires.
 const NoDeadline = time.Duration(math.MaxInt64)
 
+// resetBound is the bound of a group that has not been scanned since ResetDue.
+const resetBound = time.Duration(math.MinInt64)
+
 // maxGroupsPerScan bounds the work of one CollectDue.
 const maxGroupsPerScan = 256
 
@@ -73,6 +76,13 @@ func (t *Table) CollectDue(due []Slot, now time.Duration) []Slot {
 func (t *Table) scanGroup(due []Slot, group int, now time.Duration) []Slot {
 	bound := NoDeadline
 	states := t.slots.groups[group]
+	if t.bounds.groups[group] == resetBound {
+		for index := range states {
+			if IsSuspended(states[index].deadline) {
+				states[index].deadline = now
+			}
+		}
+	}
 	for index := range states {
 		if deadline := states[index].deadline; deadline <= now {
 			due = append(due, Slot(group*slotsPerGroup+index))
@@ -84,10 +94,10 @@ func (t *Table) scanGroup(due []Slot, group int, now time.Duration) []Slot {
 	return due
 }
 
-// ResetDue makes CollectDue report again the slots that it has already reported.
+// ResetDue makes CollectDue report again the slots that it has already reported, and the suspended ones.
 func (t *Table) ResetDue() {
 	for group := range t.bounds.groups {
-		t.bounds.groups[group] = math.MinInt64
+		t.bounds.groups[group] = resetBound
 	}
-	t.bounds.overall = math.MinInt64
+	t.bounds.overall = resetBound
 }

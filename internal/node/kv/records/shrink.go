@@ -50,6 +50,9 @@ func (t *Table) renumber(source, target Slot) {
 	state := t.slots.at(source)
 	t.slots.at(target).location = state.location
 	setCellSlot(t.slabs.getCell(state.location), target)
+	if IsSuspended(state.deadline) {
+		state.deadline = t.bounds.scannedAt // Its SuspendedSet does not cover target.
+	}
 	t.SetDeadline(target, state.deadline) // CollectDue reports target even if it has reported source.
 	startTime, holder := t.metadata.get(source)
 	t.metadata.set(target, startTime, holder)
