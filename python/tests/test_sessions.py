@@ -122,3 +122,71 @@ def test_write_in_an_ended_session_only_repeats_its_outcome(client, key, write_n
         with pytest.raises(epochkv.LeaseLostError):
             write(client, key, session, name)
     assert client.get(key).version == live_version
+
+
+@pytest.mark.parametrize(
+    "give_up", [epochkv.Lease.release, lambda lease: lease.transfer("successor"), lambda lease: lease.__exit__(None)]
+)
+def test_release_ends_every_handle_of_its_lease(client, key, give_up):
+    with client.open_session(key + "session") as session:
+        lease = client.lock(key, session=session)
+        resumed = client.resume_lease(key, lease.token, session=session)
+        give_up(lease)
+        assert not resumed.is_held()
+
+
+def test_closed_session_ends_the_leases_of_its_second_handle(client, key):
+    async def close_session(asyncio_client):
+        session = await asyncio_client.open_session(key + "session", ttl=600)
+        lease = await asyncio_client.lock(key, session=await asyncio_client.resume_lease(session.key, session.token))
+        await session.close()
+        return lease.is_held()
+
+    assert not client._run(close_session)
+
+
+def test_resume_lease_rejects_another_session_with_the_same_token(client, key):
+    with client.open_session(key + "session") as session, client.open_session(key + "other") as other_session:
+        lease = client.lock(key, session=session)
+        # Tokens are versions of their partitions, so those of two sessions can be equal.
+        own_token, other_session._lease.token = other_session.token, session.token
+        with pytest.raises(epochkv.InvalidError):
+            client.resume_lease(key, lease.token, session=other_session)
+        other_session._lease.token = own_token
+
+
+def test_interrupted_resume_lease_leaves_the_lease(client, key, monkeypatch):
+    token = client.commit(Transaction().acquire(key, ttl=600)).results[0].token
+    loop = client._get_core().loop
+    run = loop.run
+
+    def run_until_late_interrupt(start, discard):
+        result = run(start)
+        loop.call_soon(lambda: discard(result))
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(loop, "run", run_until_late_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        client.resume_lease(key, token)
+    monkeypatch.undo()
+    assert client.get(key).token == token  # It would wait for a release of its key.
+    assert key.encode() not in client._get_core().client._caller.handles.leases
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda client: Transaction().release("key", None),
+        lambda client: Transaction().transfer("key", None, "successor"),
+        lambda client: Transaction().transfer("key", 1, None),
+        lambda client: Transaction().if_version("key", None),
+        lambda client: Transaction().if_token("key", None),
+        lambda client: Transaction().if_fence("key", "lease", None),
+        lambda client: Transaction().put("key", None),
+        lambda client: client.resume_lease("key", None),
+        lambda client: client.revoke_leases(None),
+    ],
+)
+def test_required_argument_must_not_be_none(client, call):
+    with pytest.raises(epochkv.InvalidError, match="must not be None"):
+        call(client)

@@ -79,8 +79,13 @@ class ClosedError(NotAppliedError):
 
 def reject_empty(**arguments: int | str | None) -> None:
     """Raises InvalidError for an argument that is 0 or "", which protobuf would transmit as absent."""
+    require_arguments(**{name: value for name, value in arguments.items() if value is not None})
+
+
+def require_arguments(**arguments: int | str) -> None:
+    """Is reject_empty for arguments that have no default, and so must not be None either."""
     for name, value in arguments.items():
-        if value is not None and not value:
+        if not value:
             raise InvalidError(f"{name} must not be {value!r}")
 
 

@@ -20,7 +20,10 @@ class LeaseState(enum.Enum):
 
 @dataclass(frozen=True, slots=True)
 class LeaseInfo:
-    """remaining and age are in seconds, and unknown times are None. A holder must use Lease.get_remaining instead."""
+    """remaining and age are in seconds, and unknown times are None. A holder must use Lease.get_remaining instead.
+
+    remaining is 0 for a lease that ends with its session.
+    """
 
     entry: Entry
     state: LeaseState

@@ -5,7 +5,7 @@ from typing import Self
 
 from ._arguments import DEFAULT_TTL_SECONDS, SessionHandle, attach_session, encode_holder, encode_ttl
 from ._entry import Entry, encode_key
-from ._errors import reject_empty
+from ._errors import InvalidError, require_arguments
 from .api import protocol_pb2 as protocol
 from .api.request_pb2 import Request
 
@@ -26,7 +26,7 @@ class Transaction:
         self._sessions: list[SessionHandle] = []
 
     def if_version(self, key: str, version: int) -> Self:
-        reject_empty(version=version)
+        require_arguments(version=version)
         self._message.conditions.add(key=encode_key(key), version=version)
         return self
 
@@ -36,7 +36,7 @@ class Transaction:
 
     def if_token(self, key: str, token: int) -> Self:
         """Requires that key is a lease with the fencing token. It also lets the operations write that key."""
-        reject_empty(token=token)
+        require_arguments(token=token)
         self._message.conditions.add(key=encode_key(key), token=token)
         return self
 
@@ -45,7 +45,7 @@ class Transaction:
 
         lease_key may have any tag. The condition does not test whether its lease is still held.
         """
-        reject_empty(token=token)
+        require_arguments(token=token)
         fence = protocol.Fence(lease_key=encode_key(lease_key), token=token)
         self._message.conditions.add(key=encode_key(key), fence=fence)
         return self
@@ -74,17 +74,19 @@ class Transaction:
 
     def release(self, key: str, token: int) -> Self:
         """Ends the lease with token, or else the transaction fails with LeaseLostError. Its handle ends either way."""
-        reject_empty(token=token or 0)
+        require_arguments(token=token)
         return self._add_operation(protocol.OPERATION_DELETE, key, token=token)
 
     def transfer(self, key: str, token: int, successor: str) -> Self:
         """Like release, but passes the lease to the holder named successor."""
-        reject_empty(token=token or 0, successor=successor)
+        require_arguments(token=token, successor=successor)
         return self._add_operation(protocol.OPERATION_LEASE_TRANSFER, key, token=token, holder=encode_key(successor))
 
     def _add_operation(
         self, operation: int, key: str, session: SessionHandle | None = None, **fields: int | bytes
     ) -> Self:
+        if None in fields.values():  # protobuf would omit the field.
+            raise InvalidError(f"an argument for key {key!r} must not be None")
         added = self._message.operations.add(operation=operation, key=encode_key(key), **fields)
         if session is not None:
             attach_session(added, session)

@@ -218,7 +218,10 @@ class Client:
 
     def resume_lease(self, key: str, token: int, *, session: Session | None = None) -> Lease:
         """Renews the lease with token, as from a transaction, and returns its handle. session must be the lease's."""
-        return self._acquire(Lease, lambda client: client.resume_lease(key, token, session=_unwrap(session)))
+        # The lease was the caller's before the call, and stays so after an interruption.
+        return self._acquire(
+            Lease, lambda client: client.resume_lease(key, token, session=_unwrap(session)), aio.Lease.detach
+        )
 
     def campaign(
         self,
@@ -309,9 +312,14 @@ class Client:
 
         return core.loop.run(open_handle, lambda pair: discard(pair[0]))[1]
 
-    def _acquire(self, lease_type: type[AnyLease], start: Callable[[aio.Client], Awaitable[aio.Lease]]) -> AnyLease:
+    def _acquire(
+        self,
+        lease_type: type[AnyLease],
+        start: Callable[[aio.Client], Awaitable[aio.Lease]],
+        discard: Callable[[aio.Lease], object] = aio.Lease._abandon,
+    ) -> AnyLease:
         callbacks = self._get_core().callbacks
-        return self._open(start, lambda lease, loop: lease_type(lease, loop, callbacks), aio.Lease._abandon)
+        return self._open(start, lambda lease, loop: lease_type(lease, loop, callbacks), discard)
 
 
 def _unwrap(session: Session | None) -> aio.Session | None:

@@ -56,7 +56,7 @@ class Lease:
         self._loop.run(lambda: self._lease.set_value(value))
 
     def detach(self) -> None:
-        """Ends the handle without a release, so that the lease expires after its TTL."""
+        """Ends the handle without a release. The lease lasts until its TTL, or else its session, ends."""
         if self.is_held():
             self._lease._end_reasons.append(None)
         self._loop.call_soon(self._lease.detach)

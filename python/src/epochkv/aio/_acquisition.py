@@ -147,12 +147,10 @@ class Acquisition:
             lost = LeaseLostError(f"lease {decode_key(request.key)!r} was granted, but is unusable: {cause}")
             lost.current = decode_entry(decode_key(request.key), grant)
             raise lost from cause
-        if request.operation == protocol.OPERATION_LEASE_RENEW and grant.session_token != (
-            session.token if session else 0
-        ):
-            raise InvalidError(
-                f"the lease has the session {decode_key(grant.session_key)!r}, expected {session and session.key!r}"
-            )
+        actual_session = decode_key(grant.session_key), grant.session_token
+        expected_session = (session.key, session.token) if session else ("", 0)
+        if request.operation == protocol.OPERATION_LEASE_RENEW and actual_session != expected_session:
+            raise InvalidError(f"the lease's session has key and token {actual_session}, expected {expected_session}")
         lease = (Session if request.is_session or grant.is_session else Lease)(
             caller, request, grant, send_time, session
         )

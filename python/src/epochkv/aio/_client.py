@@ -8,7 +8,7 @@ from typing import Self
 
 from .._arguments import DEFAULT_TTL_SECONDS, attach_session, check_timeout, encode_holder, encode_ttl
 from .._entry import BulkResult, Entry, Listing, decode_entry, decode_key, decode_record, encode_key
-from .._errors import InvalidError, LeaseHeldError, reject_empty
+from .._errors import InvalidError, LeaseHeldError, reject_empty, require_arguments
 from .._lease_info import LeaseHistory, LeaseInfo, LeaseState, decode_history_event, decode_lease_info
 from .._native.engine import Engine
 from .._tls import Credentials
@@ -255,6 +255,7 @@ class Client:
 
     async def resume_lease(self, key: str, token: int, *, session: Session | None = None) -> Lease:
         """Renews the lease with token, as from a transaction, and returns its handle. session must be the lease's."""
+        require_arguments(token=token)
         request = _build_write(protocol.OPERATION_LEASE_RENEW, key, None, token, None)
         return await Acquisition(self._caller, request, session, self._caller.timeout).acquire_lease()
 
@@ -291,7 +292,7 @@ class Client:
 
     async def revoke_leases(self, holder: str, *, prefix: str = "", immediate: bool = False) -> int:
         """Revokes each lease of holder whose key starts with prefix, and returns their number. It is not atomic."""
-        reject_empty(holder=holder)
+        require_arguments(holder=holder)
 
         async def revoke_record(record: protocol.Record) -> None:
             request = Request(operation=protocol.OPERATION_LEASE_REVOKE, key=record.key, token=record.token)

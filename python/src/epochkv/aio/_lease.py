@@ -114,7 +114,7 @@ class Lease:
         self._extend(send_time, await self._caller.write(request))
 
     def detach(self) -> None:
-        """Ends the handle without a release, so that the lease expires after its TTL."""
+        """Ends the handle without a release. The lease lasts until its TTL, or else its session, ends."""
         self.get_remaining()
         self._end(None)
 
@@ -151,7 +151,7 @@ class Lease:
     async def _give_up(self, request: Request, timeout: float | None) -> None:
         timeout = self._caller.timeout if timeout is None else check_timeout(timeout)
         was_held = self.is_held()
-        self.detach()
+        self._end_all_handles()
         try:
             await self._caller.write(request, timeout)
         except LeaseLostError as error:
@@ -165,8 +165,13 @@ class Lease:
 
     def _abandon(self) -> None:
         """Ends the handle, and releases the lease in the background."""
-        self.detach()
+        self._end_all_handles()
         self._caller.engine.unresolved.give_back(self._key, self._cluster_id, 0, self.token)
+
+    def _end_all_handles(self) -> None:
+        """Precedes a release. The client can have further handles of the lease, from resume_lease."""
+        self.detach()
+        self._caller.handles.end_token(self._key, self.token, "another handle of its client has released it")
 
     def _round_time(self, boot_time: float) -> float:
         interval, phase = self.ttl / _GRID_INTERVALS_PER_TTL, self._caller.handles.phase
