@@ -132,6 +132,9 @@ func (c *call) deliver() {
 func (c *call) buildResult() Result {
 	result := newResult(c.key, c.result.Response, c.holder)
 	c.holder = cmp.Or(result.Holder, c.holder)
+	if result.Session != "" && c.request.StartsTTL() {
+		result.omitAttachedTTL()
+	}
 	return result
 }
 

@@ -36,7 +36,7 @@ func (c *Client) Delete(ctx context.Context, key string, options ...Option) (Res
 // Resolve settles the write of an UnknownError. It returns what the write would have returned, or ErrNeverApplied.
 // It returns ErrUnknown again if there is no answer, if more than api.OutcomeRetention has passed, or if the Client's
 // certificate has another name than the writer's, whose outcomes it cannot see.
-// It restarts no TTL: that of an acquisition or renewal counts from before the original call, and is 0 if the lease has ended.
+// It restarts no TTL: that of an acquisition or renewal counts from before the original call, and is 0 as for RenewLease.
 func (c *Client) Resolve(ctx context.Context, write WriteID) (Result, error) {
 	if write.Sequence == 0 {
 		return Result{}, &UnknownError{Cause: fmt.Errorf("%w: the WriteID is zero, so only a repetition of the call can tell its outcome", ErrInvalid)}
@@ -51,19 +51,30 @@ func (c *Client) Resolve(ctx context.Context, write WriteID) (Result, error) {
 	}
 	result := newResult(write.Key, response, "")
 	if err == nil && write.Token != 0 {
-		return c.addLeaseState(ctx, write, result)
+		result, err = c.addLeaseState(ctx, write, result)
 	}
+	result.omitAttachedTTL()
 	return result, err
 }
 
 // addLeaseState completes the result of a write that has presented a token, as the owner does for its retry.
 func (c *Client) addLeaseState(ctx context.Context, write WriteID, result Result) (Result, error) {
-	lease, err := c.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, ClusterId: write.ClusterID, Key: []byte(write.Key)})
+	read := func(token uint64) (*api.Response, error) {
+		return c.Do(ctx, &api.Request{
+			Operation: api.Operation_OPERATION_GET, ClusterId: write.ClusterID, Key: []byte(write.Key), Token: token, KeysOnly: true,
+		})
+	}
+	lease, err := read(0) // An owner of release 0.4.0 rejects a token.
+	if err == nil && lease.HolderCount != 0 {
+		lease, err = read(write.Token)
+	}
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return Result{}, &UnknownError{Write: write, Cause: err}
 	}
 	if result.Token = write.Token; lease.Token == write.Token {
-		result.Holder, result.TTL = string(lease.Holder), time.Duration(lease.TtlMs)*time.Millisecond
+		version, epoch := result.Version, result.Epoch
+		result = newResult(write.Key, lease, "")
+		result.Version, result.Epoch = version, epoch
 	}
 	return result, nil
 }
@@ -76,7 +87,8 @@ func (c *Client) AcquireLease(ctx context.Context, key, holder string, ttl time.
 
 // RenewLease restarts the TTL of the lease with token, or fails with ErrLeaseLost. It replaces the value unless value
 // is nil. The caller may rely on the lease for GetLeaseValidity(Result.TTL), counted from before the call.
-// Result.TTL is 0 if a retry has found that the lease ended after the write. The same holds for AcquireLease.
+// Result.TTL is 0 if a retry has found that the lease ended after the write. It is also 0, and Result.Session is set, for
+// an attached lease, which is valid only while its session is. The same holds for AcquireLease.
 func (c *Client) RenewLease(ctx context.Context, key string, token uint64, value []byte, options ...Option) (Result, error) {
 	return c.Execute(ctx, OpRenew(key, token, value, options...))
 }

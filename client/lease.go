@@ -228,7 +228,9 @@ func (l *Lease) SetValue(ctx context.Context, value []byte) (Result, error) {
 	})
 	c.unlock()
 	c.await(ctx, done, getRequestError, func(cause error) { c.core.Cancel(renewal, cause) })
-	return newResult(l.key, result.Response, ""), result.Err
+	renewed := newResult(l.key, result.Response, "")
+	renewed.omitAttachedTTL()
+	return renewed, result.Err
 }
 
 // Release cancels Context, and then frees the lease for the next holder. It returns ErrLeaseLost if the lease had
@@ -254,7 +256,8 @@ func (l *Lease) giveUp(ctx context.Context, start func(time.Duration, func(clien
 }
 
 // Detach stops the renewals and cancels Context with ErrClosed, but does not release the lease.
-// Whoever is given Token can go on with RenewLease and ReleaseLease.
+// Whoever is given Token can go on with RenewLease and ReleaseLease. A lease with a Session still ends with that
+// session and not before, whatever its renewals.
 func (l *Lease) Detach() {
 	l.client.lock()
 	defer l.client.unlock()

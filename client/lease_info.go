@@ -29,6 +29,7 @@ type LeaseInfo struct {
 	Record
 	State LeaseState
 	// Remaining is the time after which the lease expires unless it is renewed. An outage does not count toward it.
+	// It is 0 for a lease that ends with its Session.
 	Remaining time.Duration
 	// AcquiredAt and EndedAt come from the owners' wall clocks, and are zero if unknown.
 	// AcquiredAt is rounded down to a second.

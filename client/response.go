@@ -37,6 +37,14 @@ func recycleResponse(response *api.Response) {
 // NewResult converts the response of Do to a request on key. It shares the value.
 func NewResult(key string, response *api.Response) Result { return newResult(key, response, "") }
 
+// omitAttachedTTL follows a write that has started the TTL of a lease, on which its caller then relies. An attached lease
+// ends with its session instead, which can be at any time.
+func (r *Record) omitAttachedTTL() {
+	if r.Session != "" {
+		r.TTL = 0
+	}
+}
+
 // newResult converts response, which can be nil. The result shares its Value. It also shares previousHolder if that
 // is equal, which saves an allocation.
 func newResult(key string, response *api.Response, previousHolder string) Result {

@@ -159,3 +159,44 @@ func TestKeyCannotBeAttachedToAnOrdinaryLease(t *testing.T) {
 		t.Errorf("attachment to a session: errors %v, expected none", errs)
 	}
 }
+
+func TestNoCallReturnsAValidityForAnAttachedLease(t *testing.T) {
+	t.Parallel()
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	session := expectSuccess(store.OpenSession(ctx, "host", client.LeaseOptions{}))(t)
+	attached, inSession := client.LeaseOptions{Session: session}, client.InSession(session)
+	lease := expectSuccess(store.Lock(ctx, "job", attached))(t)
+	renewal, _ := renewWithWriteID(t, store, "job", lease.Token())
+	expectSuccess(store.Execute(ctx, client.OpTransfer("offer", expectSuccess(store.AcquireLease(ctx, "offer", "a", 0, nil))(t).Token, "b")))(t)
+	for name, record := range map[string]client.Record{
+		"AcquireLease": expectSuccess(store.AcquireLease(ctx, "other", "a", 0, nil, inSession))(t).Record,
+		"permit":       expectSuccess(store.AcquireLease(ctx, "pool", "a", 0, nil, inSession, client.WithPermits(2)))(t).Record,
+		"OpClaim":      expectSuccess(store.Execute(ctx, client.OpClaim("offer", "b", inSession)))(t).Record,
+		"RenewLease":   expectSuccess(store.RenewLease(ctx, "job", lease.Token(), nil))(t).Record,
+		"BatchRenew":   store.BatchRenew(ctx, client.Renewal{Key: "job", Token: lease.Token()})[0].Record,
+		"SetValue":     expectSuccess(lease.SetValue(ctx, nil))(t).Record,
+		"Resolve":      expectSuccess(store.Resolve(ctx, renewal))(t).Record,
+		"Commit":       expectSuccess(store.Commit(ctx, client.NewTransaction().Acquire("step", attached)))(t).Records[0],
+	} {
+		if record.TTL != 0 || record.Session != "host" || record.Token == 0 {
+			t.Errorf("%s returns %+v, expected a token and the session, but no TTL", name, record)
+		}
+	}
+	info := expectSuccess(store.GetLease(ctx, "job"))(t)
+	expectEqual(t, "remaining time and TTL", [2]time.Duration{info.Remaining, info.TTL}, [2]time.Duration{0, api.DefaultTTL})
+}
+
+func TestReleaseEndsEveryHandleOfItsLease(t *testing.T) {
+	t.Parallel()
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	for _, permitCount := range []int{0, 2} {
+		handles := []*client.Lease{expectSuccess(store.Lock(ctx, "job", client.LeaseOptions{Permits: permitCount}))(t)}
+		for range 2 {
+			handles = append(handles, expectSuccess(store.ResumeLease(ctx, "job", handles[0].Token(), nil))(t))
+		}
+		expectSuccess(store.ReleaseLease(ctx, "job", handles[0].Token()))(t)
+		for _, handle := range handles {
+			expectError(t, handle.Err(), client.ErrLeaseReleased) // The answer would end it as lost.
+		}
+	}
+}

@@ -140,7 +140,7 @@ func (c *Client) Commit(ctx context.Context, transaction *Transaction, options .
 		return TransactionResult{}, fmt.Errorf("%w: a transaction acquires only exclusive leases, and releases none with token 0", ErrInvalid)
 	}
 	option := mergeOptions(Option{}, options)
-	if option.hasIfVersion || option.hasToken || option.ifAbsent || option.session != (sessionName{}) || option.permitCount != 0 || option.isSession {
+	if option.hasIfVersion || option.hasToken || option.ifAbsent || option.session != (sessionName{}) || option.hasPermitCount || option.isSession {
 		return TransactionResult{}, fmt.Errorf("%w: Commit accepts only WithIdempotencyKey: add conditions to the Transaction", ErrInvalid)
 	}
 	if err := option.fill(request); err != nil {
@@ -161,7 +161,11 @@ func (c *Client) Commit(ctx context.Context, transaction *Transaction, options .
 		FailedCondition: int(response.GetFailedCondition()),
 	}
 	for index := range min(len(result.Records), len(transaction.message.Operations)) {
-		result.Records[index].Key = string(transaction.message.Operations[index].Key)
+		record, operation := &result.Records[index], transaction.message.Operations[index]
+		if record.Key = string(operation.Key); operation.IsAcquisition() {
+			record.Session = string(operation.SessionKey)
+			record.omitAttachedTTL()
+		}
 	}
 	return result, end.Err
 }

@@ -50,6 +50,14 @@ func formatLeaseAge(lease client.LeaseInfo) string {
 	return lease.Age.Truncate(time.Second).String()
 }
 
+// formatRemainingTime has no time for an attached lease, which ends with its session.
+func formatRemainingTime(lease client.LeaseInfo) string {
+	if lease.Session != "" && lease.Remaining == 0 {
+		return unknownText
+	}
+	return lease.Remaining.String()
+}
+
 func formatLeaseState(lease client.LeaseInfo) string {
 	if lease.RevokedBy != "" {
 		return fmt.Sprintf("%s by %s", lease.State, quoteIfNeeded(lease.RevokedBy))
@@ -78,7 +86,7 @@ func newLeaseGetCommand(g *globals) *cobra.Command {
 			return g.printResult(command, newLeaseInfoOutput(lease), func(output io.Writer) {
 				printLeaseText(output, lease.Record)
 				if lease.Token != 0 {
-					fmt.Fprintf(output, "remaining %v\nage %s\n", lease.Remaining, formatLeaseAge(lease))
+					fmt.Fprintf(output, "remaining %s\nage %s\n", formatRemainingTime(lease), formatLeaseAge(lease))
 				}
 			})
 		}),
@@ -111,8 +119,8 @@ A text line holds the key, holder, token, TTL, remaining time and age, separated
 }
 
 func formatLeaseLine(lease client.LeaseInfo) string {
-	return fmt.Sprintf("%s\t%s\t%d\t%v\t%v\t%s", quoteIfNeeded(lease.Key), quoteIfNeeded(lease.Holder),
-		lease.Token, lease.TTL, lease.Remaining, formatLeaseAge(lease))
+	return fmt.Sprintf("%s\t%s\t%d\t%v\t%s\t%s", quoteIfNeeded(lease.Key), quoteIfNeeded(lease.Holder),
+		lease.Token, lease.TTL, formatRemainingTime(lease), formatLeaseAge(lease))
 }
 
 // printSequence prints a line for each of items, as JSON or as text.

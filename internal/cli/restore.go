@@ -91,7 +91,8 @@ func (r *restoreFlags) checkPhase(command *cobra.Command, phase wire.RestorePhas
 	case r.isTestCopy:
 		return newUsageError("--test-copy needs a cluster that was bootstrapped without --await-restore")
 	default:
-		return requireLeaseDelay(command, fmt.Sprintf("after the backup (the longest TTL in it is %v)", file.LongestTTL))
+		return requireLeaseDelay(command, fmt.Sprintf(
+			"after the backup (the longest TTL in it is %v, but it omits semaphores and read locks)", file.LongestTTL))
 	}
 }
 

@@ -10,7 +10,8 @@ func TestSessionCommandsAttachListAndEndKeys(t *testing.T) {
 	s := newShell(t)
 	token := s.runJSON("session", "open", "host", "--holder", "h", "--ttl", "1h")["token"]
 	attachment := " --session host --session-token " + token
-	s.expectMatch(0, "lease acquire job --holder h"+attachment, "\nsession host\n")
+	s.expectMatch(0, "lease acquire job --holder h"+attachment, "\nttl 0s\n.*\nsession host\n")
+	s.expectMatch(0, "lease get job", "\nremaining -\n")
 	s.expectMatch(0, "put member up"+attachment, "version")
 	s.expectMatch(3, "put other up --session job --session-token 1", `"job" has no session`)
 	s.expectMatch(0, "session list", "^host\th\t[^\n]*\n$")

@@ -49,5 +49,5 @@ func (c catchUpCapacity) GrantCredits() (windowBytes, backlogBytes int) {
 // That is one far ahead of a holder's usual period, so only a flood of renewals is limited.
 func (p *partition) isRenewalDeferrable(request *api.Request) bool {
 	return request.Operation == api.Operation_OPERATION_LEASE_RENEW && p.copy.GetWriteLimit() != 0 &&
-		p.serving.evaluator.IsRecentlyRenewed(request.Key, p.clock.read(p.shard.host.Now()))
+		p.serving.evaluator.IsRecentlyRenewed(request.Key, request.Token, p.clock.read(p.shard.host.Now()))
 }

@@ -45,9 +45,9 @@ type replicaReadQueue struct {
 }
 
 // canServeAsReplica reports whether the node may accept request without owning the partition.
-// Only the owner's lease clock tells a lease's remaining time.
+// Only the owner's lease clock tells a lease's remaining time, and only the owner selects a holder by its token.
 func (p *partition) canServeAsReplica(request *api.Request) bool {
-	return request.AllowReplica && request.Operation == api.Operation_OPERATION_GET && !request.WithLeaseTimes &&
+	return request.AllowReplica && request.Operation == api.Operation_OPERATION_GET && !request.WithLeaseTimes && request.Token == 0 &&
 		p.copy.CanServeReads(ids.Epoch(request.Epoch)) && !p.hasHashMismatch && !p.awaitsHashComparison &&
 		p.isOwnerReachable() && !p.store.IsSplitting()
 }

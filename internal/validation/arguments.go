@@ -59,7 +59,7 @@ const (
 
 // acceptedArguments holds the arguments that each operation enforces. An operation that is missing accepts none.
 var acceptedArguments = [...]argumentSet{
-	api.Operation_OPERATION_GET:           argumentKey | argumentKeysOnly | argumentLeaseTimes | argumentMaxValueBytes,
+	api.Operation_OPERATION_GET:           argumentKey | argumentToken | argumentKeysOnly | argumentLeaseTimes | argumentMaxValueBytes,
 	api.Operation_OPERATION_PUT:           writeArguments | argumentValue | argumentIfAbsent | argumentSession,
 	api.Operation_OPERATION_DELETE:        writeArguments,
 	api.Operation_OPERATION_LEASE_ACQUIRE: acquireArguments | argumentIsSession | argumentIfAbsent, // It always requires a free key.
@@ -158,7 +158,8 @@ func checkArguments(request *api.Request) *rejection {
 		return rejectAsInvalid("%v", err)
 	}
 	for index, operation := range request.Transaction.GetOperations() {
-		ignored = getArguments(newOperationRequest(operation)) &^ acceptedArguments[operation.Operation]
+		accepted := acceptedArguments[operation.Operation] &^ includeIf(operation.Operation == api.Operation_OPERATION_GET, argumentToken)
+		ignored = getArguments(newOperationRequest(operation)) &^ accepted
 		if ignored != 0 {
 			return rejectAsInvalid("operation %d is %v, which does not accept %s",
 				index, operation.Operation, argumentNames[bits.TrailingZeros64(uint64(ignored))])

@@ -23,7 +23,7 @@ func TestValidateRejectsFieldsThatTheOperationIgnores(t *testing.T) {
 		message string
 	}{
 		{&api.Request{Operation: opGet, Key: key, IfVersion: 1}, "if_version"},
-		{&api.Request{Operation: opGet, Key: key, Token: 1}, "token"},
+		{&api.Request{Operation: opGet, Key: key, Ticket: 1}, "ticket"},
 		{&api.Request{Operation: opPut, Key: key, TtlMs: 1000}, "ttl_ms"},
 		{&api.Request{Operation: opPut, Key: key, Transaction: &api.Transaction{}}, "transaction"},
 		{&api.Request{Operation: opDelete, Key: key, IsPrefix: true}, "is_prefix"},

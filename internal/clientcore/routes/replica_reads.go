@@ -41,7 +41,7 @@ func (r *Router) selectReplica(request *api.Request, route *Route, target *pool.
 		replicas.readCount = 0
 		return nil
 	}
-	if request.Operation != api.Operation_OPERATION_GET || request.WithLeaseTimes || !isFirst ||
+	if request.Operation != api.Operation_OPERATION_GET || request.WithLeaseTimes || request.Token != 0 || !isFirst ||
 		target != route.Owner || r.isSingleConnection {
 		return nil
 	}

@@ -69,6 +69,9 @@ func (s *service) checkSession(ctx context.Context, scope uint64, key []byte, to
 		return nil // The request has no session, or fails validation.
 	}
 	session, err := s.backend.TryDo(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: key, KeysOnly: true, Scope: scope})
+	if err == nil && session.HolderCount != 0 { // Only a shared key needs the token, which an owner of release 0.4.0 rejects.
+		session, err = s.backend.TryDo(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: key, Token: token, KeysOnly: true, Scope: scope})
+	}
 	switch {
 	case err != nil && !errors.Is(err, client.ErrNotFound):
 		return err

@@ -22,6 +22,10 @@ func TestAttachedLeaseEndsWithItsSession(t *testing.T) {
 	}
 	e.expect(400, "is no session", "POST", "/v1/lease/acquire", attach("job", lease.Token))
 	e.expect(400, "is no session", "POST", "/v1/lease/acquire", attach("host", 1<<40))
+	permit, err := e.store.AcquireLease(ctx, &api.AcquireLeaseRequest{Key: "pool", Permits: 2, TtlMs: hourMs})
+	check(t, err)
+	e.expect(400, "is no session", "POST", "/v1/lease/acquire", attach("pool", permit.Token))
+	e.expect(400, "is no session", "POST", "/v1/txn", `{"idempotency_key": "t", "operations": [{"acquire": `+attach("pool", permit.Token)+`}]}`)
 	e.expect(200, `"key":"job"`, "GET", "/v1/session/keys?session=host", "")
 	e.expect(200, `"is_session":true`, "GET", "/v1/lease/list?sessions_only=true", "")
 	_, err = e.store.ReleaseLease(ctx, &api.ReleaseLeaseRequest{Key: "host", Token: session.Token})

@@ -44,6 +44,9 @@ const (
 	effectStartLeaseDelay
 )
 
+// effectRestartHolderTTL is effectRestartTTL for a holder of a shared key: the key, then the token. It needs ids.ClusterVersion5.
+const effectRestartHolderTTL effectKind = 32
+
 // effectReserve starts the reserve above a quota with its end, or ends it with 0. It needs ids.ClusterVersion4.
 const effectReserve effectKind = 64
 
@@ -58,7 +61,7 @@ type effect struct {
 	data    []byte
 	outcome outcome
 	// argument is the version of an eviction, the delta of effectJump, the time of effectWallTime,
-	// or the end of effectReserve.
+	// the end of effectReserve, or the token of effectRestartHolderTTL.
 	argument    uint64
 	detailClass int
 	// leaseDelayMs belongs to effectJump and effectLeaseDelay.
@@ -146,6 +149,8 @@ func (e *effect) decode(reader *codec.Reader, version ids.Version) error {
 	case effectNextVersion, effectStartLeaseDelay:
 	case effectRestartTTL:
 		e.data = reader.ReadBytes()
+	case effectRestartHolderTTL:
+		e.data, e.argument = reader.ReadBytes(), reader.ReadUvarint()
 	case effectWallTime, effectReserve:
 		e.argument = reader.ReadUvarint()
 	default:

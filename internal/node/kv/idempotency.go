@@ -100,6 +100,8 @@ func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.
 	case response.Status == api.Status_STATUS_OVERLOADED:
 	case usesRecentRenewals && isApplied && request.Operation == api.Operation_OPERATION_LEASE_RENEW && response.PermitCount == 0:
 		e.addRecentRenewal(request, key.Number, fingerprint)
+	case usesRecentRenewals && isApplied && request.Operation == api.Operation_OPERATION_LEASE_RENEW && e.clusterVersion >= ids.ClusterVersion5:
+		e.addHolderRenewal(request, key, fingerprint)
 	case !e.mayGrow && response.Status == api.Status_STATUS_LEASE_LOST && e.isPastVersion(request.Token):
 		// The token can never become current, so each repetition fails in the same way without a record.
 	case isApplied || e.hasReserve():

@@ -32,7 +32,7 @@ func (s *Store) Get(key []byte, filter ValueFilter, response *api.Response) {
 
 func (e *Evaluator) get(request *api.Request, response *api.Response) {
 	var current tailRecord
-	e.lookUp(records.Key{Name: request.Key}, &current)
+	e.lookUpLease(request.Key, request.Token, &current)
 	e.store.answerGet(&current.Record, GetValueFilter(request), response)
 	if request.WithLeaseTimes && current.isLease() {
 		response.LeaseTimes = e.getLeaseTimes(&current, e.readWallTime())

@@ -57,11 +57,11 @@ func (e *Evaluator) getRemainingTTL(lease *tailRecord) time.Duration {
 	return max(min(e.store.table.GetDeadline(lease.slot)-e.now, lease.getTTL()), 0)
 }
 
-// IsRecentlyRenewed reports whether the key name is a lease that has used under a sixteenth of its TTL.
-func (e *Evaluator) IsRecentlyRenewed(name []byte, now time.Duration) bool {
+// IsRecentlyRenewed reports whether the key name, or its holder with token, is a lease that has used under a sixteenth of its TTL.
+func (e *Evaluator) IsRecentlyRenewed(name []byte, token uint64, now time.Duration) bool {
 	e.beginCall(now)
 	var lease tailRecord
-	e.lookUp(records.Key{Name: name}, &lease)
+	e.lookUpLease(name, token, &lease)
 	return lease.isLease() && !isUnrenewedGrant(&lease.Record) && e.getRemainingTTL(&lease) > lease.getTTL()-lease.getTTL()/16
 }
 
@@ -92,7 +92,9 @@ func (e *Evaluator) getLeaseTimes(lease *tailRecord, nowMs int64) *api.LeaseTime
 		slot = e.store.findLease(lease.Key, lease.Token)
 	}
 	times := e.results.leaseTimes.take()
-	times.RemainingMs = uint32(e.getRemainingTTL(lease).Milliseconds())
+	if !isAttached(&lease.Record) {
+		times.RemainingMs = uint32(e.getRemainingTTL(lease).Milliseconds())
+	}
 	setAge(times, e.store.table.GetStartTime(slot), nowMs)
 	return times
 }

@@ -2,8 +2,10 @@ package kv
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/codec"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 	"github.com/epochkv/epochkv/internal/validation"
@@ -118,11 +120,15 @@ func (e *Evaluator) renew(request *api.Request, current *tailRecord, response *a
 
 // restartTTL restarts the TTL of lease and keeps its version, on which its holder may make a later write conditional.
 func (e *Evaluator) restartTTL(lease *records.Record) {
-	if lease.Key.Space != records.SpaceUser {
-		e.writeKeepingValue(lease, api.EventType_EVENT_TYPE_RENEW) // The effect can name only a user's key.
+	switch {
+	case !isHolderKey(lease.Key):
+		e.entry = codec.AppendBytes(append(e.entry, byte(effectRestartTTL)), lease.Key.Name)
+	case e.clusterVersion >= ids.ClusterVersion5:
+		e.entry = binary.AppendUvarint(codec.AppendBytes(append(e.entry, byte(effectRestartHolderTTL)), lease.Key.Name), lease.Token)
+	default:
+		e.writeKeepingValue(lease, api.EventType_EVENT_TYPE_RENEW) // This changes the version.
 		return
 	}
-	e.entry = codec.AppendBytes(append(e.entry, byte(effectRestartTTL)), lease.Key.Name)
 	e.store.table.VerifyValue(lease)
 	e.pending.add(lease, e.getNextVersion()) // A pending record does not expire.
 }

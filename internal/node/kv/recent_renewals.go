@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -18,6 +19,9 @@ const (
 	recentRenewalBytes = 3 * 8
 	// maxRenewalsPerTTL is twice the rate of the project's clients.
 	maxRenewalsPerTTL = 8
+	// eventDropRenewal marks the removal of an outcome that a holder's list has dropped. The list and the key set stop its
+	// late attempts, so it leaves the retention floor, which applies to all keys. It needs ids.ClusterVersion5.
+	eventDropRenewal = api.EventType_EVENT_TYPE_DELETE
 )
 
 // getRecentRenewalsKey uses a number that no ticket reaches. In records.SpaceIdempotency, clients choose the numbers.
@@ -25,20 +29,55 @@ func getRecentRenewalsKey(name []byte) records.Key {
 	return records.Key{Space: records.SpaceLink, Name: name, Number: math.MaxUint64}
 }
 
-// addRecentRenewal stores the success of the renewal request, and drops the oldest beyond recentRenewalCount.
+// getHolderRenewalsKey is getRecentRenewalsKey for the holder with token of a shared key.
+func getHolderRenewalsKey(name []byte, token uint64) records.Key {
+	return getLinkKey(name, holderNumberBase|token)
+}
+
+// addRecentRenewal stores the success of the renewal request of an exclusive lease.
 func (e *Evaluator) addRecentRenewal(request *api.Request, keyHash, fingerprint uint64) {
+	e.listRenewal(getRecentRenewalsKey(request.Key), request, keyHash, fingerprint)
+}
+
+// listRenewal adds request to the list in the record of listKey, and returns the item that it drops, if there is one.
+func (e *Evaluator) listRenewal(listKey records.Key, request *api.Request, keyHash, fingerprint uint64) (dropped []byte) {
 	value := make([]byte, 0, recentRenewalCount*recentRenewalBytes)
 	for _, field := range [...]uint64{keyHash, fingerprint, uint64(e.getNextVersion())} {
 		value = binary.LittleEndian.AppendUint64(value, field)
 	}
 	var stored tailRecord
-	e.lookUp(getRecentRenewalsKey(request.Key), &stored)
+	e.lookUp(listKey, &stored)
 	if stored.Token == request.Token {
-		value = append(value, stored.Value[:min(len(stored.Value), cap(value)-len(value))]...)
+		keptBytes := min(len(stored.Value), cap(value)-len(value))
+		value, dropped = append(value, stored.Value[:keptBytes]...), stored.Value[keptBytes:]
 	}
-	e.writeRetained(&records.Record{Key: stored.Key, Value: value, Token: request.Token})
+	e.writeRetained(&records.Record{Key: listKey, Value: value, Token: request.Token})
 	if !isPlainRenewal(request) {
 		e.addToRenewalKeySet(request.Key, keyHash)
+	}
+	return dropped
+}
+
+// addHolderRenewal is addRecentRenewal for a holder of a shared key. A RESOLVE has no token by which to find the holder's
+// list. So each listed renewal also has the record of its idempotency key, until the list drops it.
+func (e *Evaluator) addHolderRenewal(request *api.Request, key records.Key, fingerprint uint64) {
+	encodeOutcome := func(version uint64) []byte {
+		return marshalResponse(&api.Response{Version: version, Token: request.Token})
+	}
+	var stored tailRecord
+	if dropped := e.listRenewal(getHolderRenewalsKey(request.Key, request.Token), request, key.Number, fingerprint); len(dropped) > 0 {
+		droppedKey, fields := key, codec.NewReader(dropped)
+		droppedKey.Number, _ = fields.ReadUint64(), fields.ReadUint64()
+		// That record can have expired, and another request can have used its idempotency key since.
+		if e.lookUp(droppedKey, &stored); bytes.Equal(stored.Value, encodeOutcome(fields.ReadUint64())) {
+			e.write(&records.Record{Key: droppedKey, IsRemoved: true}, eventDropRenewal)
+		}
+	}
+	e.writeRetained(&records.Record{Key: key, Value: encodeOutcome(uint64(e.getNextVersion())), Token: fingerprint})
+	if !isPlainRenewal(request) {
+		// loadRecentRenewal searches the key set only while this record exists.
+		e.lookUp(getRecentRenewalsKey(request.Key), &stored)
+		e.writeRetained(&stored.Record)
 	}
 }
 
@@ -79,11 +118,13 @@ func (e *Evaluator) loadRecentRenewal(name []byte, keyHash uint64, response *api
 	return 0, false
 }
 
-// getRecentRenewalFloor returns a version above that of each renewal of the key name that addRecentRenewal has dropped.
-func (e *Evaluator) getRecentRenewalFloor(name []byte) ids.Version {
-	var stored tailRecord
-	if e.lookUp(getRecentRenewalsKey(name), &stored); len(stored.Value) < recentRenewalCount*recentRenewalBytes {
-		return 0
+// getRecentRenewalFloor returns a version above that of each renewal of the lease with name and token that listRenewal has dropped.
+func (e *Evaluator) getRecentRenewalFloor(name []byte, token uint64) (floor ids.Version) {
+	for _, listKey := range [...]records.Key{getRecentRenewalsKey(name), getHolderRenewalsKey(name, token)} {
+		var stored tailRecord
+		if e.lookUp(listKey, &stored); len(stored.Value) == recentRenewalCount*recentRenewalBytes {
+			floor = max(floor, ids.Version(binary.LittleEndian.Uint64(stored.Value[len(stored.Value)-8:])))
+		}
 	}
-	return ids.Version(binary.LittleEndian.Uint64(stored.Value[len(stored.Value)-8:]))
+	return floor
 }

@@ -47,7 +47,7 @@ func (e *Evaluator) expireRetained(record *records.Record) {
 func (e *Evaluator) mayHaveDroppedOutcome(request *api.Request) bool {
 	seenVersion := ids.Version(request.SeenVersion)
 	return seenVersion < max(e.store.retentionFloor, e.pendingRetentionFloor) || seenVersion > max(e.tailVersion, 1) ||
-		isPlainRenewal(request) && seenVersion < e.getRecentRenewalFloor(request.Key)
+		isPlainRenewal(request) && seenVersion < e.getRecentRenewalFloor(request.Key, request.Token)
 }
 
 // rejectSeenVersion answers with a commit_version that mayHaveDroppedOutcome accepts.

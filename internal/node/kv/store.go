@@ -229,10 +229,17 @@ func (s *Store) applyEffect(applied *effect, now time.Duration) {
 	case effectWallTime:
 		s.entryTimeMs = int64(applied.argument)
 	case effectRestartTTL:
-		if slot, encoded := s.table.Find(records.Key{Name: applied.data}); slot != records.NoSlot {
-			applied.record.MustDecode(encoded)
-			s.table.SetDeadline(slot, getDeadline(&applied.record, now))
-		}
+		s.applyTTLRestart(records.Key{Name: applied.data}, now)
+	case effectRestartHolderTTL:
+		s.applyTTLRestart(getHolderKey(applied.data, applied.argument), now)
+	}
+}
+
+func (s *Store) applyTTLRestart(key records.Key, now time.Duration) {
+	if slot, encoded := s.table.Find(key); slot != records.NoSlot {
+		var lease records.Record
+		lease.MustDecode(encoded)
+		s.table.SetDeadline(slot, getDeadline(&lease, now))
 	}
 }
 
@@ -270,7 +277,7 @@ func (s *Store) applyWrite(write *effect, now time.Duration) {
 		if record.IsRemoved || write.event == api.EventType_EVENT_TYPE_ACQUIRE {
 			s.logEndedLease(write.event, record.Actor, old, s.table.GetStartTime(slot))
 		}
-		if record.IsRemoved && isRetained(record.Key, s.table.GetDeadline(slot)) {
+		if record.IsRemoved && write.event != eventDropRenewal && isRetained(record.Key, s.table.GetDeadline(slot)) {
 			s.retentionFloor = max(s.retentionFloor, records.GetVersion(old))
 		}
 	}

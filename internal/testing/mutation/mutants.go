@@ -222,7 +222,7 @@ func listStateMutants() []mutant {
 		newMutant("repetition-keeps-deadline",
 			substitution{"node/kv", "e.repeatRenewal(&lease.Record)", ""}).withScenario("repeated-acquisition"),
 		newMutant("repetition-skips-replicas",
-			insertAfter("node/kv", "{Name: applied.data}); slot != records.NoSlot", " && s.evaluator != nil"),
+			insertAfter("node/kv", "s.table.Find(key); slot != records.NoSlot", " && s.evaluator != nil"),
 		).withScenario("repeated-acquisition"),
 		newMutant("repetition-ignores-lease-end",
 			insertAfter("node/kv", "if lease.acceptsToken(response.Token)", " || lease.exists()")).withScenario("repeated-acquisition"),
