@@ -83,7 +83,7 @@ type StoreClient interface {
 	GetPermit(ctx context.Context, in *PermitRequest, opts ...grpc.CallOption) (*Permit, error)
 	// ResolveWrite ends the write with an idempotency key: unless it has applied, it never will.
 	ResolveWrite(ctx context.Context, in *ResolveWriteRequest, opts ...grpc.CallOption) (*Resolution, error)
-	// GetSeenVersion serves the programs of release 0.3.0. Others use GetPermit.
+	// GetSeenVersion always fails, and tells a program of release 0.3.0 to upgrade. Use GetPermit.
 	GetSeenVersion(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*SeenVersion, error)
 	// BatchGet runs up to 256 independent reads.
 	BatchGet(ctx context.Context, in *BatchGetRequest, opts ...grpc.CallOption) (*BatchResponse, error)
@@ -460,7 +460,7 @@ type StoreServer interface {
 	GetPermit(context.Context, *PermitRequest) (*Permit, error)
 	// ResolveWrite ends the write with an idempotency key: unless it has applied, it never will.
 	ResolveWrite(context.Context, *ResolveWriteRequest) (*Resolution, error)
-	// GetSeenVersion serves the programs of release 0.3.0. Others use GetPermit.
+	// GetSeenVersion always fails, and tells a program of release 0.3.0 to upgrade. Use GetPermit.
 	GetSeenVersion(context.Context, *GetRequest) (*SeenVersion, error)
 	// BatchGet runs up to 256 independent reads.
 	BatchGet(context.Context, *BatchGetRequest) (*BatchResponse, error)

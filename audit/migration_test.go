@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"hash/crc32"
 	"maps"
 	"os"
@@ -75,6 +76,17 @@ func testMigration(t *testing.T, old, next, current programs) {
 	requireServerExit(t, node, old, "upgrade it")
 	r.requireRejection(t, "upgrade the program", "status")
 	r.requireRejection(t, "upgrade the program", "put", "key", "value")
+	if old.clusterVersion == 3 {
+		requirePythonRejection(t, old, servers[len(servers)-2].HTTPAddress)
+	}
+}
+
+// requirePythonRejection requires that the node at httpAddress tells the Python package of release to upgrade.
+func requirePythonRejection(t *testing.T, release programs, httpAddress string) {
+	output, err := newPythonCommand(t, release, "-c", "import epochkv, sys; epochkv.Client(sys.argv[1]).put('key', b'value')", httpAddress).CombinedOutput()
+	if err == nil || !bytes.Contains(output, []byte("upgrade the Python package")) {
+		t.Errorf("a put by the earlier Python package: error %v and output %s, expected a rejection that names the upgrade", err, output)
+	}
 }
 
 // testUpgradeThroughPreviousRelease upgrades a cluster of old in two rolling upgrades. Its logs start below the previous cluster version.

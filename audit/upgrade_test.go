@@ -61,7 +61,7 @@ func (p programs) build(t *testing.T, packages ...string) {
 
 const mainJobDirectory = "testdata/mainjob"
 
-// buildRelease builds the server of a release, and adds mainJobDirectory to its source.
+// buildRelease builds the server of a release.
 func buildRelease(t *testing.T, clusterVersion int) programs {
 	releaseCommit := releaseCommits[clusterVersion]
 	if exec.Command("git", "cat-file", "-e", releaseCommit).Run() != nil && os.Getenv("CI") == "" {
@@ -71,7 +71,6 @@ func buildRelease(t *testing.T, clusterVersion int) programs {
 	archive := release.getPath("source.tar")
 	runProgram(t, "git", "-C", "..", "archive", "--output", archive, releaseCommit)
 	runProgram(t, "tar", "-xf", archive, "-C", release.source)
-	requireSuccess(t, os.CopyFS(filepath.Join(release.source, "audit", mainJobDirectory), os.DirFS(mainJobDirectory)))
 	release.build(t, "./cmd/epochkv")
 	return release
 }
@@ -264,13 +263,17 @@ func startMainJob(t *testing.T, command *exec.Cmd) (finish func()) {
 	}
 }
 
+// newPythonCommand returns the interpreter with the Python package of release.
+func newPythonCommand(t *testing.T, release programs, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), cmp.Or(os.Getenv("PYTHON"), "python3"), arguments...)
+	command.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(release.source, "python", "src"))
+	return command
+}
+
 // testMainJob upgrades with default flags, under the previous Go and Python clients and the current Go client.
 func testMainJob(t *testing.T, previous, current programs) {
 	r := &rollout{cluster: startCustomCluster(t, previous.getPath("epochkv"), nil, "--nodes=4")}
-	python := exec.CommandContext(t.Context(), cmp.Or(os.Getenv("PYTHON"), "python3"),
-		filepath.Join(mainJobDirectory, "main.py"), strings.Join(r.Endpoints, ","))
-	python.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(previous.source, "python", "src"))
-	defer startMainJob(t, python)()
+	defer startMainJob(t, newPythonCommand(t, previous, filepath.Join(mainJobDirectory, "main.py"), strings.Join(r.Endpoints, ",")))()
 	for _, release := range []programs{previous, current} {
 		defer startMainJob(t, exec.CommandContext(t.Context(), release.getPath("mainjob"), strings.Join(r.Endpoints, ",")))()
 	}

@@ -7,7 +7,6 @@ import (
 	"math"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/fanout"
 	"github.com/epochkv/epochkv/internal/routing"
 )
@@ -24,7 +23,7 @@ func (c *Client) setOrder(request *api.Request) {
 func (c *Client) endEarlierWrites(ctx context.Context, prefix string) error {
 	if c.ordersWrites {
 		err := fanout.MarkPrefix(ctx, c, []byte(prefix), func(routing.Range, uint64) {})
-		if err != nil && !clientcore.IsOrderUnsupported(err) {
+		if err != nil {
 			return err
 		}
 	}

@@ -286,17 +286,6 @@ func TestHeldCallsFollowANewRoute(t *testing.T) {
 	expectEqual(t, "successful reads", h.reads.successCount, 4500)
 }
 
-func TestNodeOfRelease030GetsNoFieldOfVersion3(t *testing.T) {
-	h := newHarness(t, 1, Config{})
-	h.ProtocolVersion = 2
-	h.warmUp()
-	request := newGet("k")
-	request.RequestedClass = api.RequestClass_REQUEST_CLASS_BACKGROUND
-	expectError(t, h.do(request).Err, nil)
-	expectEqual(t, "requested_class that was sent", h.Sent[0].RequestedClass, 0)
-	expectEqual(t, "requested_class afterwards", request.RequestedClass, api.RequestClass_REQUEST_CLASS_BACKGROUND)
-}
-
 // newRejectingHarness has an owner that answers everything but renewals with retry_after_ms.
 func newRejectingHarness(t *testing.T) *harness {
 	h := newHarness(t, 1, Config{})

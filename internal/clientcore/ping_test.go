@@ -71,19 +71,6 @@ func TestRouteRevisionSavesTheWaitForAFailedOwner(t *testing.T) {
 	expectEqual(t, "ROUTES count", len(h.GetSent(api.Operation_OPERATION_ROUTES)), 1)
 }
 
-func TestNodesOfVersion2ArePolledForAFailover(t *testing.T) {
-	h := newHarness(t, failoverPartitionCount, Config{})
-	h.ProtocolVersion = 2
-	h.probeAllPartitions()
-	h.startFailover(400 * time.Millisecond)
-	failedAt := h.Time
-	h.probeAllPartitions()
-	expectAtMost(t, "wait", h.Time-failedAt, 520*time.Millisecond)
-	for _, query := range h.GetSent(api.Operation_OPERATION_ROUTES) {
-		expectEqual(t, "whether a query has known_routes", query.KnownRoutes != nil, false)
-	}
-}
-
 func TestHandshakesInProgressAreKeptAndSlowFurtherDials(t *testing.T) {
 	h := newHarness(t, 1, Config{Endpoints: listRackedEndpoints()})
 	for _, peer := range h.core.pool.Peers {

@@ -20,7 +20,7 @@ func (h *singleConnectionHost) Send(address string, request *api.Request) {
 		h.dialCount++
 		if link := h.GetLink(address); !h.Silent[link.Node] {
 			h.Schedule(roundTrip, func() {
-				h.core.HandleGreeting(address, &api.Greeting{ProtocolVersion: h.ProtocolVersion, MemberName: link.Node})
+				h.core.HandleGreeting(address, &api.Greeting{ProtocolVersion: api.MaxProtocolVersion, MemberName: link.Node})
 			})
 		}
 	}

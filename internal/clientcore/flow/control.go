@@ -75,13 +75,12 @@ func (e *Entry) GetClass() api.RequestClass { return e.class }
 // InheritClass gives a read that has never been held the class of the one whose request it has shared.
 func (e *Entry) InheritClass(leader *Entry) { e.class = leader.class }
 
-// PrepareAttempt sets the request's fields for an attempt that goes to target. They need protocol version 3, and a relay
-// would pass them on to an owner whose version is unknown.
+// PrepareAttempt sets the request's fields for an attempt that goes to target. One that a relay passes on has none.
 func (e *Entry) PrepareAttempt(target *pool.Peer, now time.Duration) {
 	request := e.request
 	request.RequestedClass, request.QueuedMs = 0, 0
 	switch {
-	case target != e.owner.peer || !target.SpeaksVersion3():
+	case target != e.owner.peer:
 	case e.class == classRenewal:
 		request.QueuedMs = uint32((now - e.waitingSince).Milliseconds())
 	case e.class == classBackground:

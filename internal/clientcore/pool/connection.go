@@ -90,10 +90,6 @@ func (c *connection) HasLink() bool { return c.link != linkClosed }
 
 func (c *connection) IsResponsive() bool { return c.link == linkOpen && c.health == healthGood }
 
-// SpeaksVersion3 reports whether the connection's greeting allows the fields and operations of protocol version 3.
-// A node of release 0.3.0 rejects them.
-func (c *connection) SpeaksVersion3() bool { return c.Greeting.GetProtocolVersion() >= 3 }
-
 // ClearSuspicion discards the evidence against p.
 func (p *Peer) ClearSuspicion() {
 	p.health, p.LastError, p.Relay = healthGood, nil, nil

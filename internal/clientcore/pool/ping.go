@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// assumedRequestDelay is the request delay of a node that has rejected the ping, as one of release 0.3.0 does.
+	// assumedRequestDelay is the request delay of a node that has rejected the ping.
 	assumedRequestDelay = time.Second
 	// For requestDelayLifetime, a node's request delay defers its pings, by at most maxPingDeferral.
 	maxPingDeferral      = 8 * time.Second

@@ -57,9 +57,7 @@ func (r *Router) StartLookup() {
 	for offset := 1; offset < min(len(hashes), maxLookupCallCount); offset++ {
 		request.OtherRouteHashes = append(request.OtherRouteHashes, hashes[(firstIndex+offset)%len(hashes)])
 	}
-	if target.SpeaksVersion3() {
-		request.KnownRoutes = &api.KnownRoutes{}
-	}
+	request.KnownRoutes = &api.KnownRoutes{}
 	l.outdatedPartition, l.outdatedEpoch = 0, 0
 	r.sendQuery(&l.query, target, request)
 }

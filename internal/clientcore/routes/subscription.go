@@ -35,19 +35,11 @@ func (r *Router) advanceSubscription(doubted []*Route) {
 	if target == nil {
 		return
 	}
-	request, listed := &api.Request{}, doubted
-	if target.SpeaksVersion3() {
-		request.KnownRoutes, listed = r.describeKnownRoutes(doubted)
-		// The silence of a node that has not just responded must not pass for a wait.
-		if r.scheduler.Now()-target.HeardAt < pool.MinTimeout {
-			request.WaitMs = uint32(api.MaxRouteWait.Milliseconds())
-		}
-	} else {
-		request.Partition, request.Epoch = uint64(doubted[0].Partition), doubted[0].Epoch
-		request.RouteHash = r.layout.Range(doubted[0].Partition).First
-		for _, route := range doubted[1:] {
-			request.OtherRouteHashes = append(request.OtherRouteHashes, r.layout.Range(route.Partition).First)
-		}
+	known, listed := r.describeKnownRoutes(doubted)
+	request := &api.Request{KnownRoutes: known}
+	// The silence of a node that has not just responded must not pass for a wait.
+	if r.scheduler.Now()-target.HeardAt < pool.MinTimeout {
+		request.WaitMs = uint32(api.MaxRouteWait.Milliseconds())
 	}
 	r.sendQuery(q, target, request)
 	for _, route := range listed {
@@ -75,7 +67,7 @@ func (r *Router) describeKnownRoutes(doubted []*Route) (known *api.KnownRoutes, 
 // handleMove follows a redirect by source that has moved a route away from formerOwner. If that has further routes,
 // more have probably changed, and each would cost a redirect.
 func (r *Router) handleMove(source, formerOwner *pool.Peer) {
-	if source.SpeaksVersion3() && r.scheduler.Now() >= r.refreshedAt+redirectRefreshInterval &&
+	if r.scheduler.Now() >= r.refreshedAt+redirectRefreshInterval &&
 		slices.ContainsFunc(r.List(), func(route *Route) bool { return route.Owner == formerOwner }) {
 		r.refreshRoutes(source)
 	}
@@ -85,7 +77,7 @@ func (r *Router) handleMove(source, formerOwner *pool.Peer) {
 // a refresh already has the changes.
 func (r *Router) handleRouteRevision(source *pool.Peer, response *api.Response) {
 	switch {
-	case r.table == nil || !source.SpeaksVersion3() || response.CallId == r.subscription.callID || response.CallId == r.refreshCallID:
+	case r.table == nil || response.CallId == r.subscription.callID || response.CallId == r.refreshCallID:
 		r.routeRevision = response.RouteRevision
 	case r.refreshedAt == 0 || r.scheduler.Now() >= r.refreshedAt+revisionRefreshInterval:
 		r.routeRevision = response.RouteRevision

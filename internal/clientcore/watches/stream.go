@@ -176,7 +176,7 @@ func (s *stream) sendAddition() {
 		case errors.Is(result.Err, failure.ErrNotFound), errors.Is(result.Err, failure.ErrPartitionSplit):
 			s.close()
 		default:
-			// A node of release 0.3.0 rejects every STREAM. If the reason is another, each poll gets its own watch's error.
+			// Each poll gets its own watch's error.
 			rejected := s.adding
 			s.close()
 			for _, g := range rejected {

@@ -1,56 +1,21 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"strconv"
-	"strings"
-
-	"google.golang.org/grpc/metadata"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
-// This file keeps the programs and the owners of release 0.3.0 working through an upgrade.
+// The Python package of release 0.3.0 calls GetSeenVersion, and sends its result in seenVersionHeader. It cannot repeat
+// a write with a new permit, so a delayed write could overwrite a later one.
 
-// seenVersionHeader holds a result of GetSeenVersion. With an idempotency key, it counts as a permit.
-const seenVersionHeader = "epochkv-seen-version"
+const seenVersionHeader = "Epochkv-Seen-Version"
 
-func (s *service) GetSeenVersion(ctx context.Context, request *api.GetRequest) (*api.SeenVersion, error) {
-	_, response, err := s.probeKey(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return &api.SeenVersion{SeenVersion: response.CommitVersion}, nil
-}
+var errEarlierProgram = newInvalidError("GetSeenVersion and %s are no longer supported: upgrade the Python package to epochkv %s "+
+	"or later, or use a permit from GetPermit", seenVersionHeader, ids.OldestSupportedRelease)
 
-// setSeenVersion parses headerValues, the seenVersionHeader of a call of the method of Store with methodName.
-func (s *senderContext) setSeenVersion(methodName string, headerValues []string) error {
-	if len(headerValues) == 0 {
-		return nil
-	}
-	if methodName == "BatchRenew" || methodName == "Pipeline" || isBulkMethod(methodName) {
-		return newInvalidError("%s does not apply to %s: use the field permit", seenVersionHeader, methodName)
-	}
-	text := strings.Join(headerValues, ", ")
-	version, err := strconv.ParseUint(text, 10, 64)
-	if err != nil || version == 0 {
-		return newInvalidError("%s is %.100q: expected one non-zero decimal number from GetSeenVersion", seenVersionHeader, text)
-	}
-	s.seenVersion = version
-	return nil
-}
-
-func isBulkMethod(methodName string) bool {
-	return methodName == "DeletePrefix" || methodName == "RevokeLeases"
-}
-
-// isEarlierPythonCall reports whether the gRPC write of ctx has the metadata of the Python package of 0.3.0. That package
-// cannot repeat a write with a new permit, so its writes apply at most once, but have no order.
-func isEarlierPythonCall(ctx context.Context, methodName string) bool {
-	hasHeader := func(name string) bool { return metadata.ValueFromIncomingContext(ctx, name) != nil }
-	if !hasHeader(clusterHeader) || !isBulkMethod(methodName) && !hasHeader(seenVersionHeader) {
-		return false
-	}
-	userAgents := metadata.ValueFromIncomingContext(ctx, "user-agent")
-	return len(userAgents) > 0 && strings.HasPrefix(userAgents[0], "grpc-python/")
+func (s *service) GetSeenVersion(ctx context.Context, _ *api.GetRequest) (*api.SeenVersion, error) {
+	return nil, cmp.Or(authorize(ctx, &api.Request{Operation: api.Operation_OPERATION_ROUTES}), errEarlierProgram)
 }

@@ -181,8 +181,7 @@ func (g *Gateway) applyMetadata(ctx context.Context, path string) error {
 	if isReadMethod(methodName) {
 		return nil
 	}
-	sender.isEarlierPython = isEarlierPythonCall(ctx, methodName)
-	return sender.applyOrderHeaders(methodName, func(name string) []string { return metadata.ValueFromIncomingContext(ctx, name) })
+	return sender.applyOrderHeaders(func(name string) []string { return metadata.ValueFromIncomingContext(ctx, name) })
 }
 
 // scheduleHeader sends the header of a call that stays silent. Only after it does nginx count pings as activity.

@@ -125,7 +125,7 @@ func (g *Gateway) serveAPI(ctx context.Context, writer http.ResponseWriter, requ
 	if mayNameCluster(ctx, err) {
 		writer.Header().Set(clusterHeader, g.cluster.name.Load().text)
 	}
-	if err = cmp.Or(err, getSender(ctx).applyOrderHeaders(methodName, request.Header.Values)); err != nil {
+	if err = cmp.Or(err, getSender(ctx).applyOrderHeaders(request.Header.Values)); err != nil {
 		return err
 	}
 	getSender(ctx).httpMethod, getSender(ctx).mayBeProxyRetry = request.Method, mayBeProxyRetry(request)

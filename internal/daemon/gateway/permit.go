@@ -12,7 +12,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/fanout"
 	"github.com/epochkv/epochkv/internal/routing"
 )
@@ -160,10 +159,7 @@ func (s *service) getPrefixPermit(ctx context.Context, request *api.PermitReques
 	err = fanout.MarkPrefix(ctx, s.backend, []byte(prefix), func(hashes routing.Range, version uint64) {
 		spans = append(spans, permitSpan{hashes, version})
 	})
-	switch {
-	case clientcore.IsOrderUnsupported(err):
-		return nil, errEarlierOwner
-	case err != nil:
+	if err != nil {
 		return nil, err
 	}
 	slices.SortFunc(spans, func(a, b permitSpan) int { return cmp.Compare(a.hashes.First, b.hashes.First) })

@@ -30,11 +30,8 @@ type senderContext struct {
 	httpMethod string
 	// mayBeProxyRetry is the result of that function.
 	mayBeProxyRetry bool
-	// seenVersion is the call's seenVersionHeader, or 0.
-	seenVersion uint64
 	// isUnordered is the call's unorderedHeader.
-	isUnordered     bool
-	isEarlierPython bool
+	isUnordered bool
 }
 
 type senderKey struct{}

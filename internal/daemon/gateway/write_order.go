@@ -24,9 +24,7 @@ const (
 )
 
 var (
-	errPermitRequired = errors.New("permit required")
-	errEarlierOwner   = errors.New("an owner runs release 0.3.0, which cannot check a permit: complete the upgrade, or send " +
-		unorderedHeader + ": true")
+	errPermitRequired        = errors.New("permit required")
 	errUnknownClusterVersion = errors.New("the node has not registered since its restart, and an owner runs release 0.4.0: try again")
 	errForeignPermit         = &client.UnknownError{Cause: fmt.Errorf(
 		"%w: the permit is from another cluster, where an earlier attempt may have applied: get a new one", client.ErrOutcomeExpired)}
@@ -36,41 +34,40 @@ var (
 
 // WriteCounts counts the writes that need a proof of their order. It is safe for concurrent use.
 type WriteCounts struct {
-	permit, stalePermit, missing, unordered, earlierPython atomic.Uint64
+	permit, stalePermit, missing, unordered atomic.Uint64
 }
 
 // GetCounts returns the counts by proof. Those with a stale permit are also among those with a permit.
 func (c *WriteCounts) GetCounts() map[string]uint64 {
 	return map[string]uint64{
 		"permit": c.permit.Load(), "stale_permit": c.stalePermit.Load(), "missing": c.missing.Load(),
-		"unordered": c.unordered.Load(), "python_0.3.0": c.earlierPython.Load(),
+		"unordered": c.unordered.Load(),
 	}
 }
 
 func (s *senderContext) getClusterID() uint64 { return s.gateway.cluster.name.Load().id }
 
-// applyOrderHeaders parses the unorderedHeader and the seenVersionHeader of a call of the method of Store with methodName.
-func (s *senderContext) applyOrderHeaders(methodName string, getValues func(name string) []string) error {
+// applyOrderHeaders parses the unorderedHeader of a call, and rejects a seenVersionHeader.
+func (s *senderContext) applyOrderHeaders(getValues func(name string) []string) error {
 	values := getValues(unorderedHeader)
 	text := strings.Join(values, ", ")
 	if s.isUnordered = text == "true"; values != nil && !s.isUnordered && text != "false" {
 		return newInvalidError("%s is %.100q: expected true or false", unorderedHeader, text)
 	}
-	return s.setSeenVersion(methodName, getValues(seenVersionHeader))
+	if getValues(seenVersionHeader) != nil {
+		return errEarlierProgram
+	}
+	return nil
 }
 
 // waiveOrder reports whether a write that needs a proof goes without the owner's check, and then counts it.
 func (s *senderContext) waiveOrder(hasPermit bool) bool {
 	config := &s.gateway.config
-	switch {
-	case s.isUnordered, !hasPermit && config.AllowsUnorderedWrites:
+	isWaived := s.isUnordered || !hasPermit && config.AllowsUnorderedWrites
+	if isWaived {
 		config.WriteCounts.unordered.Add(1)
-	case !hasPermit && s.isEarlierPython:
-		config.WriteCounts.earlierPython.Add(1)
-	default:
-		return false
 	}
-	return true
+	return isWaived
 }
 
 // decodePermit returns the permit in text if it is from the node's cluster.
@@ -99,10 +96,6 @@ func (c *keyCall) applyProof(permitText string) error {
 		if request.SeenVersion = decoded.getVersion(c.key); request.SeenVersion == 0 {
 			return c.requireProof("the permit belongs to another key")
 		}
-	case sender.seenVersion != 0 && !hasKey:
-		return newInvalidError("%s applies only to a write with an idempotency key", seenVersionHeader)
-	case sender.seenVersion != 0:
-		request.SeenVersion = sender.seenVersion
 	case hasKey && sender.mayRepeatLostOutcome:
 		return errLostOutcome
 	}

@@ -68,9 +68,6 @@ type Cluster struct {
 	// Foreign holds the nodes that belong to an unrelated cluster.
 	Foreign map[string]bool
 
-	// ProtocolVersion is the version in the greetings of all nodes.
-	ProtocolVersion uint32
-
 	ClusterID      uint64
 	PredecessorIDs []uint64
 	Layout         routing.Layout
@@ -99,7 +96,7 @@ type Cluster struct {
 func New(t *testing.T, layout routing.Layout) *Cluster {
 	c := &Cluster{
 		t: t, Time: time.Second, ClusterID: ClusterID, Layout: layout, Routes: routing.NewTable[*api.Route](layout),
-		ProtocolVersion: api.MaxProtocolVersion, CommitVersion: 10, Silent: map[string]bool{}, Dead: map[string]bool{},
+		CommitVersion: 10, Silent: map[string]bool{}, Dead: map[string]bool{},
 		heldSince: map[uint64]time.Duration{},
 		Links:     map[string]*Link{}, Resolved: map[string][]string{}, Foreign: map[string]bool{},
 		Serve:      func(Attempt) *api.Response { return &api.Response{} },
@@ -175,7 +172,7 @@ func (c *Cluster) Send(address string, request *api.Request) {
 			delete(c.Links, address)
 			c.Client.HandleLinkFailure(address, false, errors.New("connection refused"))
 		case !c.Silent[link.Node]:
-			c.Client.HandleGreeting(address, &api.Greeting{ProtocolVersion: c.ProtocolVersion, MemberName: link.Node})
+			c.Client.HandleGreeting(address, &api.Greeting{ProtocolVersion: api.MaxProtocolVersion, MemberName: link.Node})
 			c.Reply(sent, c.Answer(sent))
 		}
 	})
@@ -227,8 +224,6 @@ func (c *Cluster) Answer(sent Attempt) *api.Response {
 		return &api.Response{Status: api.Status_STATUS_OVERLOADED}
 	case sent.ClusterId != 0 && sent.ClusterId != clusterID:
 		return &api.Response{Status: api.Status_STATUS_WRONG_CLUSTER, ClusterId: clusterID, PredecessorClusterIds: predecessorIDs}
-	case sent.Operation == api.Operation_OPERATION_PING && c.ProtocolVersion < 3:
-		return &api.Response{Status: api.Status_STATUS_INVALID}
 	case sent.Operation == api.Operation_OPERATION_PING:
 		answer := &api.Response{RequestDelayMs: uint32(c.measureRequestDelay().Milliseconds())}
 		if c.ListWindows != nil {
