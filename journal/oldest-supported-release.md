@@ -61,7 +61,7 @@ A new candidate with a duration of a minute then starts, and leads beside it.
 - The server could parse values, and raise the fence for whatever looks like an election record. That would make it write keys that no client has named, in a store whose values are opaque.
 - A candidate could raise the fence for each record that it reads. That helps only candidates that ran before the deletion, and those already remember the duration.
 
-The remedy is the user's: upgrade the adapter. The first release that requires a protocol version above 2 ends the issue.
+The remedy was the user's: upgrade the adapter. [Requiring protocol version 3](#raising-the-floor-to-040) has ended the issue.
 
 ## Outliers that 0.3.0 has recorded wrongly
 
@@ -72,3 +72,42 @@ Versions 1 and 2 store no mismatch, so the migration has none to discard. But 0.
 
 `TestMigrationSurvivesACrashAtEachWrite` tears each log write in turn, from the first of the controller until every node has written in the new format.
 That is about 20 points, and each restart has every record. `.ci/run upgrade` runs the real binaries of all three releases.
+
+## Raising the floor to 0.4.0
+
+Five known wrong answers still needed an older client or cluster version: two incomplete backups, the unordered writes of the Python package of 0.3.0,
+the adapter above, and the revocation that frees a key at once at cluster version 3, which every upgrade from 0.3.0 passed through.
+So release 0.5.0 requires protocol version 3 of clients, rejects that package's calls, and serves from cluster version 4 on. The migration is unchanged, and now also covers version 3.
+A node no longer waits for a map update to learn the version, because every controller that omits it from the `RegisterReply` is too old.
+
+Moving the two constants was not enough. Version 3 can hold more than 1 and 2 could, and version 4 is the first that nodes store:
+
+| What a cluster at version 3 can hold | Treatment |
+|---|---|
+| A frozen partition | The migration waits, and `status` says to go back to 0.3.0. Only that release can tell which copies are outdated. Nothing has been written, so the way back is open. |
+| Outliers that 0.3.0 may have recorded wrongly | The migration waits, and `status` says to run 0.4.0 first. See below. |
+| A restore that is unfinished or in its lease delay, and an accepted loss without a version floor | The code that completes them stays. |
+| Drains, moves and splits | They are in the controller's records, and continue. |
+| Nodes without a stored registry | See below. |
+
+**A node claimed a version that its directory lacked.** A process starts at `MinClusterVersion`, and sent that in its summary. With the floor at 3 this meant nothing.
+At 4 it has two readers. A controller of 0.4.0 at version 3 would take it for a lost raise, and raise the version beside nodes of 0.3.0.
+And `controller recover` would rebuild a controller from nodes that store no registry. A node that has not registered now sends only its logged version
+(`TestNodesThatStoreNoRegistryRecoverNoController`). That makes the summary proof, so a controller that has lost the migration repeats it under running nodes.
+
+**The first design for the outliers lost.** It migrated such a cluster only to version 4, and let the existing comparison replace the records before the raise to 5:
+
+```go
+case m.IsMigrating() && len(planner.ListOldOutlierRecords()) > 0:
+	m.leader.proposeClusterVersion(ids.MinClusterVersion) // Nodes compare their copies only once they have registered.
+case planner.ReplaceOldOutliers():
+	m.leader.proposeClusterVersion(version)
+```
+
+Both tests of that comparison failed once their nodes restarted after the record, as they do in a migration. The first epoch avoids the recorded outliers, so it goes to the one diverged copy,
+which would serve before any comparison. Clearing the records would lose the right ones. So the migration waits, and the comparison is deleted.
+
+Links between members still accept every protocol version, for the reason under "Another one" above.
+
+**Costs.** Every program from before 0.4.0 must be upgraded before the servers. A cluster of 0.3.0 needs a stop, or a rolling upgrade to 0.4.0 first.
+An adapter before 0.3.0 that leads at the moment of the upgrade can no longer renew, so it stops within its renew deadline.

@@ -47,4 +47,4 @@ A newer owner cannot always wait either, since a leader of 0.2.0 confirms no flo
 ## Outcome
 
 Release 0.4.0 has [one floor and one delay](../recovery-floor-and-delay.md). An accepted loss needs no knowledge of earlier jumps, so the call, the flag and both fields are gone.
-Servers reject the commands of earlier releases: `TestVersionRaiseNeedsACurrentCommandAndClusterVersion4`, `TestRecoveryCallsOfEarlierCommandsNameTheUpgrade`.
+Servers reject the commands of earlier releases: `TestVersionRaiseNeedsACurrentCommand`, `TestRecoveryCallsOfEarlierCommandsNameTheUpgrade`.

@@ -40,4 +40,4 @@ By the code, the controller records a report that was built at version 2. No run
 ## Outcome
 
 Ended. No server runs below cluster version 3, an outlier of an earlier epoch has no vote, and the change to version 4 [replaces old records](../diverged-successor.md).
-`TestMismatchFromBeforeClusterVersion3BlamesNoCorrectCopy`, `TestUpgradeReplacesOutliersThatAnEarlierReleaseHasRecorded`.
+`TestMismatchFromBeforeClusterVersion3BlamesNoCorrectCopy`, `TestOutliersThatMayBeTheCorrectCopiesPreventTheMigration`.

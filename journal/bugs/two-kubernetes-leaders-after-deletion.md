@@ -17,13 +17,13 @@ After `epochkv delete --prefix`, a rival created a new record at once, and led b
 `Create` writes a placeholder without a holder. A candidate replaces it a lease duration after first seeing it, conditional on its version,
 so a further deletion restarts the wait. A candidate with a shorter `LeaseDuration` than the leader's would still lead early, so each
 term first raises the fence of `KEY/lease-duration{KEY}` to its duration in seconds. The fence outlives the deletion, and a candidate waits for at least that long, and for its own duration.
-A restored record has the same wait. Cluster version 1 has no fences, and leaders of earlier adapters raise none.
+A restored record has the same wait. Leaders of adapters before 0.3.0 raise no fence.
 
 ## Test
 
 `TestDeletedRecordIsNotCreatedEarly`, `TestNewCandidateDoesNotLeadBesideTheLeaderOfADeletedRecord`,
 `TestCandidateWaitsForTheLongerDurationOfADeletedRecord`, `TestPlaceholderOfAShorterDurationDoesNotShortenTheWait`.
-`TestCandidateWaitsForADeletedLeaderThatRaisedNoFence` is an expected failure.
+From release 0.5.0 on, servers [reject the protocol version](../oldest-supported-release.md#raising-the-floor-to-040) of such an adapter: `TestProtocolVersionIsNegotiated`.
 
 ## Cost
 
