@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -142,9 +141,6 @@ func (g *globals) withNamespace(write func(context.Context, *cobra.Command, *nam
 			return withExitStatus(exitConditionFailed, err)
 		case wire.NamespaceFailure_NAMESPACE_FAILURE_INVALID:
 			return withExitStatus(exitUsage, err)
-		}
-		if errors.Is(err, client.ErrInvalid) {
-			return fmt.Errorf("%w: namespaces need cluster version 4, which `epochkv status` shows", err)
 		}
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"time"
@@ -140,16 +141,23 @@ func (g *globals) shortenLeaseDelay(command *cobra.Command, partition, delayMs u
 		return err
 	}
 	defer store.Close()
+	return sendLeaseDelay(command.Context(), store, partition, delayMs)
+}
+
+// sendLeaseDelay shortens the lease delay of partition, or of all partitions if that is 0.
+func sendLeaseDelay(ctx context.Context, store fanout.Requester, partition, delayMs uint64) error {
 	newRequest := func() *api.Request {
 		return &api.Request{Operation: api.Operation_OPERATION_SHORTEN_LEASE_DELAY, Partition: partition, LeaseDelayMs: &delayMs}
 	}
 	if partition != 0 {
-		_, err = store.Do(command.Context(), newRequest())
+		_, err := store.Do(ctx, newRequest())
 		return err
 	}
-	_, err = fanout.VisitPartitions(command.Context(), store, 1, func(send fanout.Sender) error {
+	var writes fanout.WriteTracker
+	_, err := fanout.VisitPartitions(ctx, store, 1, func(send fanout.Sender) error {
 		_, err := send(newRequest())
+		writes.RecordResult(err)
 		return err
 	})
-	return err
+	return writes.ClassifyError(err)
 }

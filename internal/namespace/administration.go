@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/fanout"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -49,9 +47,6 @@ func ListPartition(send fanout.Sender) (descriptions []Description, _ error) {
 		page, err := send(&api.Request{
 			Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_NAMESPACES, StartAfter: startAfter,
 		})
-		if errors.Is(err, client.ErrInvalid) && strings.HasPrefix(page.GetMessage(), "list_kind") {
-			return nil, nil // The owner has release 0.3.0, so the cluster has no namespace.
-		}
 		if err != nil {
 			return nil, err
 		}

@@ -37,7 +37,7 @@ func (r *router) answerPing(source replyAddress, callID uint64) {
 	}
 }
 
-// handlePingAnswer takes the encoded answer of owner. One of release 0.3.0 rejects the ping.
+// handlePingAnswer takes the encoded answer of owner.
 func (t *relayTable) handlePingAnswer(owner ids.Node, payload []byte) {
 	var answer api.Response
 	if answer.UnmarshalVTUnsafe(payload) != nil || answer.Status != api.Status_STATUS_OK {

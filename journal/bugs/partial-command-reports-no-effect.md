@@ -5,4 +5,4 @@
 - **Cause:** Both commands returned the error of one partition, whatever the others had done.
 - **Fix:** `fanout.WriteTracker` sees the result of each write, and makes the error unknown (exit status 5) once one may have applied.
   Counting successes is not enough: the first error cancels the other partitions' writes, which then end as unknown, and only the first error is returned.
-- **Test:** `TestRevokeAllFailsDefinitelyOnlyIfNoWriteHasApplied`.
+- **Test:** `TestPartialShorteningOfTheLeaseDelayHasAnUnknownOutcome`, `TestRevokeAllFailsDefinitelyOnlyIfNoWriteHasApplied`.

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
@@ -10,11 +9,9 @@ import (
 // repetition. Its stored NEVER_APPLIED is provisional: it holds only for attempts with an earlier seen_version.
 // See journal/unknown-keyed-writes.md.
 
-// resolvesOneCall reports whether request is such a RESOLVE. An owner of cluster version 3 would replay the outcome to
-// a repetition as final, and so all are final there.
+// resolvesOneCall reports whether request is such a RESOLVE.
 func (e *Evaluator) resolvesOneCall(request *api.Request) bool {
-	return request.Operation == api.Operation_OPERATION_RESOLVE && request.ClientId != 0 &&
-		e.clusterVersion >= ids.ClusterVersion4
+	return request.Operation == api.Operation_OPERATION_RESOLVE && request.ClientId != 0
 }
 
 func isProvisional(outcome *api.Response) bool {

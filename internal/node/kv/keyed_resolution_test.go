@@ -47,10 +47,3 @@ func TestResolutionWithoutARequestIDIsFinal(t *testing.T) {
 	owner.resolveCall(write, 0)
 	owner.call(owner.newKeyedPut("once"), api.Status_STATUS_NEVER_APPLIED)
 }
-
-func TestResolutionOfAKeyedCallIsFinalAtClusterVersion3(t *testing.T) {
-	owner := newOwnerAtVersion(t, ids.ClusterVersion3)
-	owner.resolveCall(owner.newKeyedPut("once"), 1)
-	owner.evaluator.SetClusterVersion(ids.ClusterVersion4)
-	owner.call(owner.newKeyedPut("once"), api.Status_STATUS_NEVER_APPLIED)
-}

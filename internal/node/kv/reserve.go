@@ -1,7 +1,5 @@
 package kv
 
-import "github.com/epochkv/epochkv/internal/ids"
-
 // At the quota, renewals and idempotency keys may still add 1/reserveDivisor of the data, and at least minReserveBytes.
 const (
 	reserveDivisor  = 16
@@ -42,7 +40,7 @@ func (e *Evaluator) hasReserve() bool { return e.mayGrow || e.store.LiveBytes() 
 
 // writeReserve adds the start or the end of the reserve to the entry, if the log lacks it.
 func (e *Evaluator) writeReserve() {
-	if r := &e.store.reserve; r.isLogged != (r.end != 0) && e.clusterVersion >= ids.ClusterVersion4 {
+	if r := &e.store.reserve; r.isLogged != (r.end != 0) {
 		e.entry, r.isLogged = appendArgumentEffect(e.entry, effectReserve, uint64(r.end)), r.end != 0
 	}
 }

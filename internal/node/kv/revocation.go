@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
 // A revocation ends a token at once, but the holder can rely on its lease until its deadline. So the lease is replaced
 // by a reservation: a hidden record with the lease's token, ticket and holder, and its remaining TTL. While it exists,
-// the key is absent, can be neither granted nor created, and keeps its queue. It needs ids.ClusterVersion4.
+// the key is absent, can be neither granted nor created, and keeps its queue.
 // See journal/revocation.md.
 
 // getReservationKey uses the only ticket that no waiter has.
@@ -52,11 +51,9 @@ func (e *Evaluator) revoke(request *api.Request, current *tailRecord, response *
 			"revoke that session, or state that the holder is dead", current.SessionKey)
 		return api.Status_STATUS_CONDITION_FAILED
 	}
-	if e.clusterVersion >= ids.ClusterVersion4 {
-		current.SetActor([]byte(request.Actor))
-	}
+	current.SetActor([]byte(request.Actor))
 	e.reportIncident(LeaseRevoked, current)
-	if request.IsImmediate || e.isExpired(current) || e.clusterVersion < ids.ClusterVersion4 {
+	if request.IsImmediate || e.isExpired(current) {
 		e.endLease(current, eventRevoke)
 		return api.Status_STATUS_OK
 	}
