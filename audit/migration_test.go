@@ -71,14 +71,14 @@ func testMigration(t *testing.T, old, next, current programs) {
 	}
 
 	node := servers[len(servers)-1]
-	stopServer(t, node)
-	requireSuccess(t, os.RemoveAll(node.DataDirectory))
-	requireServerExit(t, node, old, "upgrade it")
 	r.requireRejection(t, "upgrade the program", "status")
 	r.requireRejection(t, "upgrade the program", "put", "key", "value")
 	if old.clusterVersion == 3 {
-		requirePythonRejection(t, old, servers[len(servers)-2].HTTPAddress)
+		requirePythonRejection(t, old, node.HTTPAddress)
 	}
+	stopServer(t, node)
+	requireSuccess(t, os.RemoveAll(node.DataDirectory))
+	requireServerExit(t, node, old, "upgrade it")
 }
 
 // requirePythonRejection requires that the node at httpAddress tells the Python package of release to upgrade.
