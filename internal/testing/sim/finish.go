@@ -25,12 +25,12 @@ func (s *simulation) heal() {
 		c.dropsResponse, c.isRejected = nil, false
 		c.resume()
 	}
+	s.operator.confirmNewCluster()
 }
 
 // finish heals the cluster, demands progress, and checks the history.
 func (s *simulation) finish() {
 	s.heal()
-	s.operator.confirmNewCluster()
 	s.waitUntil(settleTimeout, "the operator's calls", func() bool { return s.operator.activeCount == 0 })
 	reader := s.addClient()
 	s.requireService(reader)
