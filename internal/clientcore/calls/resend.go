@@ -1,12 +1,21 @@
 package calls
 
 import (
+	"time"
+
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/pool"
 	"github.com/epochkv/epochkv/internal/clientcore/routes"
+	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
 )
 
-// recentRequestCount bounds the requests whose answers count as evidence although no call waits for them.
-const recentRequestCount = 64
+const (
+	// recentRequestCount bounds the requests whose answers count as evidence although no call waits for them.
+	recentRequestCount = 64
+	// minResendDelay keeps a renewal with a short timeout from adding to the queue in which it waits.
+	minResendDelay     = 3 * time.Second
+	resendPollInterval = 500 * time.Millisecond
+)
 
 // sentRequest describes a request to an owner that is no long poll.
 type sentRequest struct {
@@ -58,10 +67,33 @@ func (e *Engine) resendLostAttempts(route *partition) {
 			e.setCallTimer(call, e.scheduler.Now()+call.flow.GetTimeout())
 			continue
 		}
-		call.hasToken = e.budget.SpendRetry()
-		if !call.hasToken && !e.budget.SpendScopeRetry(call.Request.Scope) {
+		if !e.resendAttempt(call) {
 			return
 		}
+	}
+}
+
+// resendAttempt repeats the attempt of call, if the budget allows.
+func (e *Engine) resendAttempt(call *Call) (isResent bool) {
+	call.hasToken = e.budget.SpendRetry()
+	if isResent = call.hasToken || e.budget.SpendScopeRetry(call.Request.Scope); isResent {
 		e.dispatch(call)
+	}
+	return isResent
+}
+
+// getResendDeadline returns the time at which an overdue renewal is repeated without proof of its loss. That proof waits
+// for as long as the node says that it keeps requests, which can be longer than the lease has left.
+func (c *Call) getResendDeadline() time.Duration {
+	if !c.isRenewal {
+		return scheduler.NoDeadline
+	}
+	return c.dueAt + max(minResendDelay, pool.GetMaxRenewalDeferral(c.getCallerDeadline()-c.dueAt))
+}
+
+// resendRenewal follows the resend deadline of call. A suspected node gets only pings.
+func (e *Engine) resendRenewal(call *Call) {
+	if call.target.IsSuspected() || !e.resendAttempt(call) {
+		e.setCallTimer(call, e.scheduler.Now()+resendPollInterval)
 	}
 }

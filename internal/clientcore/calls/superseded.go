@@ -6,7 +6,7 @@ import "github.com/epochkv/epochkv/api"
 // as long again. All attempts have one request ID, so the success of any is the outcome. A failure covers only its attempt.
 
 // supersededAttempts maps the call ID of an active write's oldest unanswered attempt to that write, if another has replaced it.
-// For a resumable call, the key is the call ID of its latest replaced attempt.
+// A renewal has a key for each replaced attempt. For a resumable call, the key is the call ID of its latest replaced attempt.
 type supersededAttempts map[uint64]*Call
 
 // supersedeAttempt abandons the current attempt of call in favor of another.
@@ -14,6 +14,9 @@ func (e *Engine) supersedeAttempt(call *Call) {
 	if call.isWrite && call.Request.WaitMs == 0 && call.supersededCallID == 0 {
 		call.supersededCallID = call.Request.CallId
 		e.superseded[call.supersededCallID] = call
+	} else if call.isRenewal {
+		call.laterCallIDs = append(call.laterCallIDs, call.Request.CallId)
+		e.superseded[call.Request.CallId] = call
 	}
 	if call.behavior.IsResumable {
 		e.superseded.remove(call)
@@ -29,6 +32,10 @@ func (a supersededAttempts) remove(call *Call) {
 		delete(a, call.supersededCallID)
 		call.supersededCallID = 0
 	}
+	for _, callID := range call.laterCallIDs {
+		delete(a, callID)
+	}
+	call.laterCallIDs = nil
 }
 
 // handleSupersededAnswer ends a write if response is the success of its superseded attempt.
@@ -37,8 +44,10 @@ func (e *Engine) handleSupersededAnswer(response *api.Response) {
 	if call == nil {
 		return
 	}
-	e.superseded.remove(call)
 	if !call.isWrite || response.Status != api.Status_STATUS_OK || call.route == nil {
+		if len(call.laterCallIDs) == 0 {
+			e.superseded.remove(call)
+		}
 		return
 	}
 	owner := call.route.Owner

@@ -48,7 +48,7 @@ func (e *Engine) checkAttempts() {
 	}
 }
 
-// markOverdue leaves the attempt of call to the router. Until its deadline the call costs nothing more.
+// markOverdue leaves the attempt of call to the router. Until its resend deadline the call costs nothing more.
 func (e *Engine) markOverdue(call *Call) {
 	call.flow.HandleDelay()
 	timeout := call.flow.GetTimeout()
@@ -61,7 +61,7 @@ func (e *Engine) markOverdue(call *Call) {
 	}
 	call.flow.HandleTimeout(e.scheduler.Now() - call.dueAt)
 	call.joinSet(&call.route.overdue)
-	e.setCallTimer(call, scheduler.NoDeadline)
+	e.setCallTimer(call, call.getResendDeadline())
 	e.reportWaitingRenewal(call)
 	e.router.MarkOverdue(call.describeAttempt())
 }
@@ -81,6 +81,8 @@ func (t *timedCall) HandleTimer() {
 	switch {
 	case e.scheduler.Now() >= c.deadline:
 		e.Cancel(c, failure.ErrTimeout)
+	case c.state == stateInFlight && c.set == &c.route.overdue:
+		e.resendRenewal(c)
 	case c.state == stateInFlight:
 		e.markOverdue(c)
 	case c.state == stateQueued:
