@@ -16,7 +16,7 @@ A frame needs only the segment's sequence and a checksum, and sequences counted 
 
 ## Fix
 
-Each start continues the sequences above a random 62-bit number, which no client sees. The format is unchanged, and 0.4.0 reads such a log.
+Each start continues the sequences above 62 bits of the process's random nonce, which no client sees. The first form drew its own number, which a simulation's seed did not determine. The format is unchanged, and 0.4.0 reads such a log.
 A secret seed of the checksum was the alternative. It needs a file of its own, and a format that an earlier release takes for damage.
 
 The first start after the upgrade still searches segments with the earlier sequences.
