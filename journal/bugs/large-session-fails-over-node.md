@@ -19,3 +19,8 @@ The owner queues the list of askers, and makes the notices as it sends them. The
 ## Test
 
 `TestEndOfASessionMakesItsNoticesWhenTheyAreTaken`
+
+## Cost
+
+On four shared cores, the removal of 3 million keys took 36 and 39 s, against 22 s in one run of 0.4.0, in which 11 partitions failed over. That difference was not examined.
+With 1 million keys it took 12.4 and 10.6 s, in turn with 13.4 and 13.1 s for 0.4.0. A run with 12 million keys overloaded those cores while it stored them, and has no result.
