@@ -48,9 +48,6 @@ type clusterChecker struct {
 	name atomic.Pointer[clusterName]
 	// successionTime is the time of the first call that has named a predecessor, or nil. The restore precedes it.
 	successionTime atomic.Pointer[time.Time]
-	// hasVersion4 is set once the cluster has had that version. versionCheckedAt is a Unix time in seconds.
-	hasVersion4      atomic.Bool
-	versionCheckedAt atomic.Int64
 	// knownVersion is the cluster's version at the Unix time knownVersionTime, or 0.
 	knownVersion     atomic.Uint64
 	knownVersionTime atomic.Int64
@@ -67,7 +64,6 @@ func (c *clusterChecker) waitForName(ctx context.Context) (*clusterName, error) 
 		cluster, err := c.getCluster()
 		if err == nil {
 			text := fmt.Sprintf("%016x", cluster.ID)
-			c.hasVersion4.Store(cluster.Version >= ids.ClusterVersion4)
 			c.name.Store(&clusterName{cluster.ID, text, metadata.Pairs(clusterHeader, text)})
 			return c.name.Load(), nil
 		}
@@ -141,16 +137,4 @@ func (c *clusterChecker) isBeforeVersion5() bool {
 		c.knownVersion.Store(uint64(version))
 	}
 	return version != 0 && version < ids.ClusterVersion5
-}
-
-// omitsLargeValues reports whether every owner accepts api.Request.MaxValueBytes. It can be a second late.
-func (c *clusterChecker) omitsLargeValues() bool {
-	if c.hasVersion4.Load() {
-		return true
-	}
-	if now := time.Now().Unix(); c.versionCheckedAt.Swap(now) != now {
-		cluster, _ := c.getCluster()
-		c.hasVersion4.Store(cluster.Version >= ids.ClusterVersion4)
-	}
-	return c.hasVersion4.Load()
 }

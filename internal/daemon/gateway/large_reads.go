@@ -25,10 +25,9 @@ var errFetchStalled = errors.New("the read has waited too long while others need
 
 // limitValue makes a read omit a value, or a transaction's results, that need a counted buffer.
 func (c *keyCall) limitValue() {
-	cluster := &c.sender.gateway.cluster
 	isLimited := c.request.Operation == api.Operation_OPERATION_GET && !c.request.KeysOnly ||
-		c.request.Operation == api.Operation_OPERATION_TRANSACTION && !cluster.isBeforeVersion5()
-	if isLimited && cluster.omitsLargeValues() {
+		c.request.Operation == api.Operation_OPERATION_TRANSACTION && !c.sender.gateway.cluster.isBeforeVersion5()
+	if isLimited {
 		c.request.MaxValueBytes = limiter.UncountedBytes
 	}
 }

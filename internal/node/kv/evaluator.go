@@ -119,10 +119,7 @@ func (e *Evaluator) Evaluate(request *api.Request, response *api.Response, callR
 	if key := validation.GetRoutedKey(request); key != nil {
 		e.requests.observe(key)
 	}
-	if e.clusterVersion < ids.ClusterVersion4 && needsVersion4(request) {
-		response.Status = api.Status_STATUS_INVALID
-		response.Message = "sessions, transfers, shared locks and leases in transactions need cluster version 4: upgrade every server to release 0.4.0 or later"
-	} else if e.isIncompleteBackup(request) {
+	if e.isIncompleteBackup(request) {
 		e.rejectIncompleteBackup(response)
 	} else if e.isHeldBack(request) {
 		e.rejectDuringLeaseDelay(response)

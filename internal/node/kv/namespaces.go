@@ -134,11 +134,6 @@ func (e *Evaluator) readNamespace(request *api.Request, response *api.Response) 
 }
 
 func (e *Evaluator) writeNamespace(request *api.Request, response *api.Response) {
-	if e.clusterVersion < ids.ClusterVersion4 {
-		response.Status = api.Status_STATUS_INVALID
-		response.Message = "a namespace needs cluster version 4: upgrade every server to release 0.4.0 or later"
-		return
-	}
 	response.Value = mvcc.Write(e.getNamespacePartition(true), request.Key, request.Value)
 }
 

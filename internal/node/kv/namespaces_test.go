@@ -274,9 +274,6 @@ func TestNamespaceRejectsCallsBeyondItsLimits(t *testing.T) {
 	o.write(newPutWrite("k", "", 0), wire.NamespaceFailure_NAMESPACE_FAILURE_NO_SPACE)
 	requireEqual(t, "a keep-alive at the node's quota", o.submitCall(api.Operation_OPERATION_NAMESPACE_KEEP_ALIVE, &wire.NamespaceLease{Id: 1}).Failure, failureNone)
 	requireEqual(t, "revision of the revocation", o.write(&wire.NamespaceWrite{RevokedLease: new(int64(1))}, failureNone).Revision, revision+1)
-
-	o.evaluator.SetClusterVersion(ids.ClusterVersion4 - 1)
-	o.call(newNamespaceRequest(t, api.Operation_OPERATION_NAMESPACE_WRITE, newPutWrite("k", "", 0)), statusInvalid)
 }
 
 func FuzzNamespaceAcceptsAnyCall(f *testing.F) {

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
@@ -134,13 +133,4 @@ func (e *Evaluator) execute(request *api.Request, response *api.Response) {
 	if response.Status == api.Status_STATUS_OK {
 		response.Version = uint64(e.getNextVersion())
 	}
-}
-
-// needsVersion4 reports whether request can store a records.Extension, or change a token without a removal.
-func needsVersion4(request *api.Request) bool {
-	return request.SessionToken != 0 || request.PermitCount != 0 || request.IsSession ||
-		request.Operation == api.Operation_OPERATION_LEASE_TRANSFER ||
-		slices.ContainsFunc(request.Transaction.GetOperations(), func(operation *api.TransactionOperation) bool {
-			return operation.SessionToken != 0 || operation.IsGrant()
-		})
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/validation"
 )
 
@@ -150,18 +149,4 @@ func TestLatePutOfAnEarlierSessionDoesNotReplaceARecord(t *testing.T) {
 	p.jobs.call(newTransaction(&api.TransactionOperation{
 		Operation: opPut, Key: key, SessionKey: sessionKey, SessionToken: earlierToken, SessionProof: proof,
 	}), statusLeaseLost)
-}
-
-func TestExtensionsNeedClusterVersion4(t *testing.T) {
-	owner, key := newTestOwner(t), []byte("job")
-	owner.evaluator.SetClusterVersion(ids.ClusterVersion4 - 1)
-	for _, request := range []*api.Request{
-		{Operation: opPut, Key: key, SessionKey: []byte("host"), SessionToken: 1, SessionProof: validation.ComputeSessionProof([]byte("host"), 1)},
-		{Operation: opAcquire, Key: key, IsSession: true},
-		{Operation: opEnqueue, Key: key, PermitCount: 2},
-		{Operation: api.Operation_OPERATION_LEASE_TRANSFER, Key: key, Token: 1, Holder: key},
-		newTransaction(&api.TransactionOperation{Operation: opAcquire, Key: key}),
-	} {
-		owner.call(request, statusInvalid)
-	}
 }
