@@ -14,7 +14,7 @@ func (h *harness) startUnansweredRenewals() (listRenewalIndexes func() []int) {
 	var answerPings func()
 	answerPings = func() {
 		for ; answeredCount < len(h.Sent); answeredCount++ {
-			if sent := h.Sent[answeredCount]; sent.Request.Operation == api.Operation_OPERATION_PING && sent.Address == "a" {
+			if sent := h.Sent[answeredCount]; sent.Operation == api.Operation_OPERATION_PING && sent.Address == "a" {
 				h.Reply(sent, &api.Response{RequestDelayMs: uint32((h.Time - startedAt).Milliseconds())})
 			}
 		}
@@ -23,7 +23,7 @@ func (h *harness) startUnansweredRenewals() (listRenewalIndexes func() []int) {
 	answerPings()
 	return func() (indexes []int) {
 		for index := sentCount; index < len(h.Sent); index++ {
-			if h.Sent[index].Request.Operation == api.Operation_OPERATION_LEASE_RENEW {
+			if h.Sent[index].Operation == api.Operation_OPERATION_LEASE_RENEW {
 				indexes = append(indexes, index)
 			}
 		}
