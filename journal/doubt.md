@@ -59,6 +59,20 @@ The machine becomes the leader only once the doubt is applied. So no code in the
 
 Each copy in a report grows by about 15 bytes, and `bootstrap` takes up to one heartbeat more.
 
+With four nodes on four busy cores, all of 2,048 partitions changed their epochs and kept their owners within 10 s of a power loss of the controller. The slowest of 1,115 sequential writes took 254 ms, and with 16 partitions 40 ms. Each was one run.
+
+## New seeds
+
+No run gave a wrong answer. The runs used several commits of this change.
+
+| Scenario | Seeds | Failures |
+|---|---|---|
+| `random` | 5,500 | Seed 5302750 needed `accept-loss`: a failed removal of `log-damaged` made a rebuilt copy partial again, before the owner's disk was emptied. |
+| `random-rollbacks` | 1,900 | Seed 8200223: the known exit of a node whose peer knows a lost incarnation |
+| `random-rollbacks-with-disk-loss` | 3,600 | Three [permanent exits](bugs/peer-route-stops-a-node-for-good.md), before that fix |
+| `random-datagrams`, `random-replica-reads` | 800 each | None |
+| `random-sessions` | 800 | Eleven clusters waited for a second `bootstrap`, which the simulator now repeats. Seeds 7300306 and 7300706, with TTLs near 115 ms, look like the known acquisition that renews without an end. |
+
 ## Not covered
 
 - **Cluster version 4.** A member of 0.4.0 would skip the doubt, so none is raised. A rollback to images from that version raises one as soon as a node shows version 5.
