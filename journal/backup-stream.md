@@ -15,7 +15,7 @@ beyond its quota. That was also a second copy-on-write mechanism beside the curs
 | **Stream the ordinary cursor, which sends replaced records first, and let those overflow to a file** | Chosen |
 
 A page is one chunk of the cursor, in no order, and its position is an opaque token. The command of 0.3.0 already collects records by key and returns that field unread.
-The file stays temporary, because recovery preloads every complete snapshot, and would hold the partition twice after a crash in a backup.
+The file stays temporary, because recovery then preloaded every complete snapshot, and would have held the partition twice after a crash in a backup.
 It takes only the part of the disk quota that the log and the snapshots cannot need. Without that, the earlier bound on memory applies.
 
 In `TestBackupReadSurvivesOverwritesBeyondTheOwnersMemory`, 68 MiB are replaced between two pages under a quota of 1 MiB, and every old value arrives. Nothing was timed.

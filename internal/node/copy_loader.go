@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,8 +25,6 @@ type copyLoader struct {
 	// partition is the sole member, or else an ancestor of all members that is in no table.
 	partition *partition
 	members   []*wire.CopyState
-	// snapshot has no store until it is loaded.
-	snapshot loadedSnapshot
 	// records holds the copy's part of the segment that is being replayed.
 	records []*entriesRecord
 	applier applier
@@ -35,14 +34,13 @@ type copyLoader struct {
 	damage error
 }
 
-func (s *partitionSet) loadCopies(states []*wire.CopyState, recovery *wal.Recovery, preloaded map[string]loadedSnapshot) error {
+func (s *partitionSet) loadCopies(states []*wire.CopyState, recovery *wal.Recovery) error {
 	for _, state := range states {
 		p := s.newPartition(routing.Partition(state.Partition))
 		p.resetCopy(replication.State{Promised: ids.Epoch(state.PromisedEpoch), Records: state.Records})
 		s.addPartition(p)
 	}
-	loaders := s.createLoaders(states, preloaded)
-	clear(preloaded)
+	loaders := s.createLoaders(states)
 	if err := s.runLoaders(loaders, (*copyLoader).loadBase); err != nil {
 		return err
 	}
@@ -58,7 +56,7 @@ func (s *partitionSet) loadCopies(states []*wire.CopyState, recovery *wal.Recove
 }
 
 // createLoaders returns one loader for the copies of each root that have the same files.
-func (s *partitionSet) createLoaders(states []*wire.CopyState, preloaded map[string]loadedSnapshot) (loaders []*copyLoader) {
+func (s *partitionSet) createLoaders(states []*wire.CopyState) (loaders []*copyLoader) {
 	type groupKey struct {
 		root         routing.Partition
 		snapshotName string
@@ -85,9 +83,6 @@ func (s *partitionSet) createLoaders(states []*wire.CopyState, preloaded map[str
 			}
 		}
 		loader.partition = s.getLoadedPartition(id)
-		if loaded := preloaded[loader.members[0].SnapshotName]; loaded.store != nil && loaded.store.Range() == loader.partition.hashes {
-			loader.snapshot = loaded
-		}
 	}
 	return loaders
 }
@@ -225,8 +220,18 @@ func (l *copyLoader) loadBase() error {
 
 func (l *copyLoader) prepareStore() {
 	p := l.partition
+	p.store.KeepOnly(l.getMemberRanges())
 	p.store.SetReplaying(true)
 	p.store.SetHistoryLimit(l.getShare(p.set.tuning.HistoryBytes))
+}
+
+// getMemberRanges returns the members' ranges in ascending order. An ancestor's files also hold those that have left the node.
+func (l *copyLoader) getMemberRanges() (ranges []routing.Range) {
+	for _, member := range l.members {
+		ranges = append(ranges, l.partition.set.layout.Range(routing.Partition(member.Partition)))
+	}
+	slices.SortFunc(ranges, func(a, b routing.Range) int { return cmp.Compare(a.First, b.First) })
+	return ranges
 }
 
 // getShare returns the members' part of a budget of the node.

@@ -35,9 +35,7 @@ func (n *Node) recoverCopies() error {
 	if err := n.partitions.checkSnapshotFormats(names); err != nil {
 		return err
 	}
-	waitForSnapshots := n.partitions.startPreloading(names)
 	recovery, err := n.recoverLog()
-	preloaded := waitForSnapshots()
 	if err != nil {
 		return fmt.Errorf("open write-ahead log: %w", err)
 	}
@@ -70,7 +68,7 @@ func (n *Node) recoverCopies() error {
 		if err := log.detectMissingRecords(state.Incarnation); err != nil {
 			return err
 		}
-		if err := n.partitions.loadCopies(contents.states.List(), recovery, preloaded); err != nil {
+		if err := n.partitions.loadCopies(contents.states.List(), recovery); err != nil {
 			return err
 		}
 	}

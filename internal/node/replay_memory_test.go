@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -70,6 +71,45 @@ func TestDescendantsRecoverFromTheirAncestorsLog(t *testing.T) {
 		}
 		if !slices.ContainsFunc(actual, isEqual) {
 			t.Errorf("recovered %v, expected them to include {%v}", actual, report)
+		}
+	}
+}
+
+func TestRestartSkipsTheDepartedRangesOfAnAncestor(t *testing.T) {
+	const keyCount, valueBytes = 1024, 16 << 10
+	c := newCluster(t)
+	owner, replica, members := c.machines[0], c.machines[1], c.machines[:3]
+	for index := range keyCount {
+		c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: fmt.Append(nil, index), Value: make([]byte, valueBytes)}, "put")
+		c.settle(members, host.TickInterval)
+	}
+	c.splitAllPartitions(3, owner, members)
+	measureRecovery := func() (allocatedBytes int64, reports []*wire.CopyReport) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		recovered := replica.recoverClone(node.Tuning{HistoryBytes: 1})
+		runtime.ReadMemStats(&after)
+		return int64(after.TotalAlloc - before.TotalAlloc), recovered.ListCopyReports()
+	}
+	wholeBytes, expected := measureRecovery()
+	for _, info := range c.partitions.List()[1:7] {
+		c.beginEpoch(info, owner, []*machine{owner, c.machines[2], c.machines[3]}, false)
+		c.finishChange(info, c.machines)
+		info.IsComplete = true
+		c.publish(info)
+	}
+	c.notify(c.machines)
+	c.settle(c.machines, settleDuration)
+	partBytes, actual := measureRecovery()
+	if savedBytes := wholeBytes - partBytes; savedBytes < keyCount*valueBytes/2 {
+		t.Errorf("a restart with 2 of 8 partitions allocates %d bytes less than one with all, expected at least %d", savedBytes, keyCount*valueBytes/2)
+	}
+	for _, report := range expected {
+		isEqual := func(other *wire.CopyReport) bool {
+			return other.Partition == report.Partition && other.LiveBytes == report.LiveBytes
+		}
+		if isKept := report.Partition == 8 || report.Partition == 15; slices.ContainsFunc(actual, isEqual) != isKept {
+			t.Errorf("recovered %v, expected {%v} among them only if it is partition 8 or 15", actual, report)
 		}
 	}
 }

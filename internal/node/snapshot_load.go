@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/epochkv/epochkv/internal/node/kv"
 	"github.com/epochkv/epochkv/internal/storage/snapshot"
 )
@@ -49,32 +47,6 @@ func (s *partitionSet) checkSnapshotFormats(names []string) error {
 	return nil
 }
 
-// startPreloading loads the complete snapshots while the caller reads the log, which tells which of them are in use:
-// almost always all. It ignores errors, because a snapshot that is in use is then loaded again.
-func (s *partitionSet) startPreloading(names []string) (wait func() map[string]loadedSnapshot) {
-	results := make([]loadedSnapshot, len(names))
-	var group errgroup.Group
-	workerCount := min(s.tuning.RecoveryWorkerCount, len(names))
-	for worker := range workerCount {
-		group.Go(func() error {
-			for index := worker; index < len(names); index += workerCount {
-				if !strings.HasSuffix(names[index], snapshot.TemporarySuffix) {
-					results[index], _ = s.loadSnapshot(names[index], kv.NewRecoveryLoader(), 0)
-				}
-			}
-			return nil
-		})
-	}
-	return func() map[string]loadedSnapshot {
-		_ = group.Wait()
-		byName := map[string]loadedSnapshot{}
-		for index, name := range names {
-			byName[name] = results[index]
-		}
-		return byName
-	}
-}
-
 func (s *partitionSet) loadSnapshot(name string, loader *kv.Loader, leaseTime time.Duration) (loaded loadedSnapshot, err error) {
 	defer loader.Close()
 	err = snapshot.Read(s.config.FS, name, func(chunk []byte) error {
@@ -90,19 +62,20 @@ func (s *partitionSet) loadSnapshot(name string, loader *kv.Loader, leaseTime ti
 	return loaded, err
 }
 
-// installSnapshot gives the copy the store of its snapshot, which it loads unless it is preloaded.
-func (l *copyLoader) installSnapshot() (err error) {
+// installSnapshot gives the copy the store of its snapshot, without the ranges that no member has.
+func (l *copyLoader) installSnapshot() error {
 	p, file := l.partition, &l.partition.files.snapshot
-	if l.snapshot.store == nil {
-		if l.snapshot, err = p.set.loadSnapshot(file.name, kv.NewLoader(p.hashes, false), 0); err != nil {
-			return err
-		}
+	loader := kv.NewLoader(p.hashes, false)
+	loader.KeepOnly(l.getMemberRanges())
+	loaded, err := p.set.loadSnapshot(file.name, loader, 0)
+	if err != nil {
+		return err
 	}
-	if err := l.snapshot.store.CheckAppliedIndex(file.position.Index); err != nil {
+	if err := loaded.store.CheckAppliedIndex(file.position.Index); err != nil {
 		return err
 	}
 	p.store.Close()
-	p.store, file.byteCount = l.snapshot.store, l.snapshot.byteCount
+	p.store, file.byteCount = loaded.store, loaded.byteCount
 	p.setHistoryLimit()
 	return nil
 }

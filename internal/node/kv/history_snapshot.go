@@ -106,7 +106,7 @@ func (l *Loader) addHistoryItem(kind itemKind, reader *codec.Reader) error {
 	if minVersion := max(log.getLastVersion(), 1); version < minVersion {
 		return fmt.Errorf("event at version %d, expected at least %d", version, minVersion)
 	}
-	if l.store.hashes.Contains(routing.HashKey(record.Key.Name)) {
+	if l.store.keepsHash(routing.HashKey(record.Key.Name)) {
 		log.add(event, 0)
 	}
 	return nil

@@ -112,7 +112,7 @@ func loadFirstSnapshotFormat(t *testing.T, owner *testOwner) *Store {
 	} {
 		header = binary.AppendUvarint(header, field)
 	}
-	cursor, loader := source.NewCursor(), NewRecoveryLoader()
+	cursor, loader := source.NewCursor(), NewLoader(source.hashes, false)
 	cursor.saved.pop()
 	cursor.history = historyCursor{}
 	items, _ := cursor.Next(nil, 1<<20, owner.now)

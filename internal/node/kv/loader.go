@@ -18,7 +18,6 @@ import (
 type Loader struct {
 	store             *Store
 	keepsRemainingTTL bool
-	adoptsRange       bool
 	hasHeader         bool
 	hasTrailer        bool
 	// skippedHash is the sum of the hashes of the items outside the store's range.
@@ -35,9 +34,6 @@ type Loader struct {
 func NewLoader(hashes routing.Range, keepsRemainingTTL bool) *Loader {
 	return &Loader{store: New(hashes), keepsRemainingTTL: keepsRemainingTTL}
 }
-
-// NewRecoveryLoader returns a loader for a snapshot from an earlier process. The store gets the snapshot's whole range.
-func NewRecoveryLoader() *Loader { return &Loader{store: New(routing.Range{}), adoptsRange: true} }
 
 // NewDeferringLoader returns a loader that takes no memory for records. Its store needs DeferRecords.
 func NewDeferringLoader(hashes routing.Range) *Loader {
@@ -141,9 +137,6 @@ func (l *Loader) addHeader(reader *codec.Reader) error {
 		return fmt.Errorf("format %d is not supported, expected %d to %d", format, firstSnapshotFormat, snapshotFormat)
 	}
 	hashes := routing.Range{First: reader.ReadUvarint(), Last: reader.ReadUvarint()}
-	if l.adoptsRange {
-		l.store.hashes = hashes
-	}
 	if !hashes.Contains(l.store.hashes.First) || !hashes.Contains(l.store.hashes.Last) {
 		return fmt.Errorf("range %x does not include range %x", hashes, l.store.hashes)
 	}
@@ -171,7 +164,7 @@ func (l *Loader) addOutcome(reader *codec.Reader, now time.Duration) error {
 		return fmt.Errorf("version %d is outside (%d, %d]", loaded.version, l.lastOutcomeVersion, l.store.version)
 	}
 	l.lastOutcomeVersion = loaded.version
-	if !l.store.hashes.Contains(loaded.routingHash) {
+	if !l.store.keepsHash(loaded.routingHash) {
 		l.skippedHash += loaded.hash(detail)
 		return nil
 	}
@@ -189,7 +182,7 @@ func (l *Loader) addRecord(reader *codec.Reader, startTime records.StartTime, no
 	if record.IsRemoved || record.Version > l.store.version {
 		return fmt.Errorf("record %q at version %d does not exist at version %d", record.Key.Name, record.Version, l.store.version)
 	}
-	if !l.store.hashes.Contains(routing.HashKey(record.Key.Name)) {
+	if !l.store.keepsHash(routing.HashKey(record.Key.Name)) {
 		l.skippedHash += xxh3.Hash(encoded)
 		return nil
 	}

@@ -82,6 +82,8 @@ type Store struct {
 	evaluator   *Evaluator
 	isReplaying bool
 	reserve     reserve
+	// keptRanges is nil unless KeepOnly has excluded a part of hashes.
+	keptRanges []routing.Range
 	// entryTimeMs is the Unix time of the entry that is being applied, or 0.
 	entryTimeMs int64
 	// effects and encoded are buffers for Apply.
@@ -203,7 +205,7 @@ func (s *Store) applyEffect(applied *effect, now time.Duration) {
 	case effectWrite, effectWriteKeepingValue:
 		s.applyWrite(applied, now)
 	case effectOutcome:
-		if s.hashes.Contains(applied.outcome.routingHash) {
+		if s.keepsHash(applied.outcome.routingHash) {
 			s.outcomes.add(applied.outcome, applied.data)
 			s.outcomes.markAge(s.version, now)
 		}
@@ -259,7 +261,7 @@ func (s *Store) applyEviction(eviction *effect) {
 func (s *Store) applyWrite(write *effect, now time.Duration) {
 	record, encoded := &write.record, write.data
 	slot, old := s.table.FindHashed(&record.Key, record.Key.Hash())
-	if slot == records.NoSlot && !s.hashes.Contains(routing.HashKey(record.Key.Name)) {
+	if slot == records.NoSlot && !s.keepsHash(routing.HashKey(record.Key.Name)) {
 		return
 	}
 	deadline := getDeadline(record, now)

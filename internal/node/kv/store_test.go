@@ -140,15 +140,6 @@ func TestSteadyGetsAndRenewalsDoNotAllocate(t *testing.T) {
 	}
 }
 
-func TestRecoveryLoaderAdoptsTheSnapshotsRange(t *testing.T) {
-	chunk, _ := New(childRanges[1]).NewCursor().Next(nil, 1000, 0)
-	loader := NewRecoveryLoader()
-	requireNoError(t, loader.Add(chunk, 0))
-	store, err := loader.Finish()
-	requireNoError(t, err)
-	requireEqual(t, "range", store.Range(), childRanges[1])
-}
-
 func TestReplayKeepsHistoryWithinItsLimit(t *testing.T) {
 	const limitBytes = 64 << 10
 	owner := newTestOwner(t)
