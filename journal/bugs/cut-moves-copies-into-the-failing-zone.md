@@ -17,6 +17,7 @@ An owner in z2 missed its member in z1 for 30 s, so the controller replaced that
 `FindDispensableZone` names the owner's zone while the two replicas, in other zones, reach each other. No replacement goes there. A second copy in the third member's zone adds no risk, because that zone's loss stops the partition during the cut anyway.
 
 The cost: if only the owner's zone has a spare node, the partition stays on two copies until the cut ends or the member fails, and `status` says to repair the network.
+An independent test, by a model, measured that on zones of 2, 1 and 1 nodes: after a cut of 55 s, the third zone's node was killed, and all 60 keys were unreadable, against 33 with 0.4.0. None was lost.
 Racks keep the earlier rule. Without zones, one cut link is likelier than a failing rack, and a third copy is worth more.
 
 ## Test
