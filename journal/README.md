@@ -36,6 +36,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 
 ## The controller
 
+- [The doubt: a controller that cannot prove its history](doubt.md)
 - [Running etcd's raft library as the controller](controller-consensus.md)
 - [How a controller member rejoins when its disk may be old](controller-old-disk-rule.md)
 - [Placing copies](placement.md)
@@ -54,6 +55,10 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 
 ## Leases, locks, writes and watches
 
+- [What a late write can undo, and how a client orders it](conflicting-writes.md)
+- [Repeated writes that have no identity](repeated-writes.md)
+- [Asking once for each session](asking-once-for-each-session.md)
+- [Bounds on entries, responses and the time of a call](size-bounds.md)
 - [The clocks of holders and nodes](holder-clock.md)
 - [A revocation keeps the key until the holder's deadline](revocation.md)
 - [Sessions](sessions.md)
@@ -81,6 +86,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 
 ## Storage, backup and upgrades
 
+- [An accepted loss ends every token](ended-tokens.md)
 - [Storage layout](storage-layout.md)
 - [Record layout: dense slabs or Go maps](record-layout.md)
 - [Buffered or direct log writes](buffered-or-direct-log.md)
@@ -94,6 +100,8 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 
 ## Clients and interfaces
 
+- [Containing the command of `lock` without tracing it](lock-without-tracing.md)
+- [The memory of etcd watches](etcd-watch-memory.md)
 - [etcd namespaces](etcd-namespaces.md)
 - [Blocking calls and lease handles](blocking-client.md)
 - [A client keeps its cluster](client-cluster-identity.md)
