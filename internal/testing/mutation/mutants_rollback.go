@@ -28,8 +28,11 @@ func listRollbackMutants() []mutant {
 		newMutant("rollback-restores-no-departure",
 			substitution{"controller/fsm", "uint32(r.ClusterVersion), n.Departures", "uint32(r.ClusterVersion), nil"},
 		).withScenario("emptied-former-member"),
+		// A doubt is a second defense against this one, which cluster version 4 lacks.
 		newMutant("rollback-adopts-no-departure",
-			substitution{"controller/state", "s.adoptDepartures(record)", ""}).withScenario("emptied-between-losses"),
+			substitution{"controller/state", "s.adoptDepartures(record)", ""},
+			insertAfter("controller", "|| m.hasProvenMajority(doubt)", " || true"),
+		).withScenario("emptied-between-losses"),
 		newMutant("rollback-repeats-revisions",
 			substitution{"controller/planner", "command.RevisionFloor = b.proposedFloor", ""}),
 		newMutant("rollback-repeats-node-ids",
