@@ -28,20 +28,21 @@ var (
 )
 
 // buildRequests returns requests for keys under prefix, and whether each is permitted.
-func (r rights) buildRequests(prefix string) map[*trace.Request]bool {
+// Each caller needs its own holder, since an equal acquisition could be a repetition, whose outcome is unknown.
+func (r rights) buildRequests(prefix, holder string) map[*trace.Request]bool {
 	key, jobKey := prefix+"{tag}", "jobs/{tag}/other"
 	mayRead, mayWrite, mayWriteJobs := slices.Contains(r.readable, prefix), slices.Contains(r.writable, prefix), slices.Contains(r.writable, "jobs/")
 	putJob := trace.Step{Kind: trace.Put, Key: jobKey}
 	return map[*trace.Request]bool{
-		{Kind: trace.Get, Key: key}:                                               mayRead,
-		{Kind: trace.List, Key: prefix}:                                           mayRead,
-		{Kind: trace.List, Key: strings.TrimSuffix(prefix, "/")}:                  r.isAdministrator,
-		{Kind: trace.Put, Key: key}:                                               mayWrite,
-		{Kind: trace.Delete, Key: key}:                                            mayWrite,
-		{Kind: trace.Acquire, Key: key + "/lease", Holder: "h", TTL: time.Second}: mayWrite,
-		{Kind: trace.Renew, Key: key + "/lease", Token: 1}:                        mayWrite,
-		{Kind: trace.Release, Key: key + "/lease", Token: 1}:                      mayWrite,
-		{Kind: trace.Revoke, Key: key + "/lease"}:                                 r.isAdministrator,
+		{Kind: trace.Get, Key: key}:                                                  mayRead,
+		{Kind: trace.List, Key: prefix}:                                              mayRead,
+		{Kind: trace.List, Key: strings.TrimSuffix(prefix, "/")}:                     r.isAdministrator,
+		{Kind: trace.Put, Key: key}:                                                  mayWrite,
+		{Kind: trace.Delete, Key: key}:                                               mayWrite,
+		{Kind: trace.Acquire, Key: key + "/lease", Holder: holder, TTL: time.Second}: mayWrite,
+		{Kind: trace.Renew, Key: key + "/lease", Token: 1}:                           mayWrite,
+		{Kind: trace.Release, Key: key + "/lease", Token: 1}:                         mayWrite,
+		{Kind: trace.Revoke, Key: key + "/lease"}:                                    r.isAdministrator,
 
 		{Kind: trace.Transaction, Steps: []trace.Step{putJob, {Kind: trace.Get, Key: key}}}:                               mayWriteJobs && mayRead,
 		{Kind: trace.Transaction, Steps: []trace.Step{putJob, {Kind: trace.Put, Key: key}}}:                               mayWriteJobs && mayWrite,
@@ -54,7 +55,7 @@ func checkRights(t *testing.T, c *cluster, expected rights, flags ...string) (vi
 	directory, config := c.issueIdentity(t, flags...)
 	for name, executor := range c.openInterfaces(t, config) {
 		for _, prefix := range allPrefixes {
-			for request, isPermitted := range expected.buildRequests(prefix) {
+			for request, isPermitted := range expected.buildRequests(prefix, fmt.Sprint(name, flags)) {
 				if result := executor.Execute(t.Context(), request); result.Outcome.IsFinal() != isPermitted || strings.Contains(result.Error, denials[name]) == isPermitted {
 					violations = errors.Join(violations, fmt.Errorf("%v through %s: %+v has result %+v, expected permitted=%t", flags, name, request, result, isPermitted))
 				}
