@@ -90,7 +90,7 @@ func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.
 		return
 	}
 	e.execute(request, response)
-	if e.resolvesOneCall(request) && response.Status == api.Status_STATUS_NEVER_APPLIED {
+	if e.resolvesOneCall(request) {
 		response.IsSeenVersionStale = true
 	}
 	isApplied := response.Status == api.Status_STATUS_OK

@@ -6,7 +6,7 @@ import (
 )
 
 // A RESOLVE with an idempotency key and a request ID ends the calls that have begun, and leaves the key to a later
-// repetition. Its stored NEVER_APPLIED is provisional: it holds only for attempts with an earlier seen_version.
+// repetition. Its stored outcome is provisional: it holds only for attempts with an earlier seen_version.
 // See journal/unknown-keyed-writes.md.
 
 // resolvesOneCall reports whether request is such a RESOLVE.
@@ -15,7 +15,7 @@ func (e *Evaluator) resolvesOneCall(request *api.Request) bool {
 }
 
 func isProvisional(outcome *api.Response) bool {
-	return outcome.Status == api.Status_STATUS_NEVER_APPLIED && outcome.IsSeenVersionStale
+	return outcome.IsSeenVersionStale
 }
 
 // evaluateAfterResolution evaluates a request whose idempotency key has the provisional outcome in response.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
@@ -46,4 +47,43 @@ func TestResolutionWithoutARequestIDIsFinal(t *testing.T) {
 	owner.resolveCall(write, 1)
 	owner.resolveCall(write, 0)
 	owner.call(owner.newKeyedPut("once"), api.Status_STATUS_NEVER_APPLIED)
+}
+
+func TestResolutionOfADroppedRenewalIsUnknown(t *testing.T) {
+	for _, permitCount := range []uint32{0, 2} {
+		for _, clientID := range []uint64{0, 1} {
+			owner := newOwnerAtVersion(t, ids.ClusterVersion5)
+			token := owner.enqueueShared(permitCount).Token
+			owner.isAtQuota = true
+			renew := func(idempotencyKey string) *api.Request {
+				renewal := &api.Request{Operation: opRenew, Key: []byte(sharedKey), Token: token, IdempotencyKey: []byte(idempotencyKey)}
+				owner.call(renewal, statusOK)
+				return renewal
+			}
+			dropped := renew("dropped")
+			unsent := &api.Request{Operation: opRelease, Key: dropped.Key, Token: token, IdempotencyKey: []byte("unsent"), Sequence: 1, SeenVersion: dropped.SeenVersion}
+			for index := range recentRenewalCount {
+				renew(fmt.Sprint(index))
+			}
+			for _, write := range []*api.Request{dropped, dropped, unsent} {
+				owner.call(&api.Request{
+					Operation: opResolve, Key: write.Key, IdempotencyKey: write.IdempotencyKey, SeenVersion: write.SeenVersion, ClientId: clientID, Sequence: 1,
+				}, statusOutcomeExpired)
+				owner.call(write, statusOutcomeExpired) // The resolution has stopped its attempts.
+			}
+			owner.resolveCall(&api.Request{Key: dropped.Key, IdempotencyKey: []byte("later"), SeenVersion: uint64(owner.store.CommitVersion())}, clientID)
+		}
+	}
+}
+
+func TestResolutionOfAnEarlierLeasesRenewalIsUnknown(t *testing.T) {
+	owner := newOwnerAtVersion(t, ids.ClusterVersion5)
+	key, token := []byte(sharedKey), owner.enqueueShared(0).Token
+	ticket := owner.enqueueShared(0).Ticket
+	owner.isAtQuota = true
+	renewal := &api.Request{Operation: opRenew, Key: key, Token: token, IdempotencyKey: []byte("first")}
+	owner.call(renewal, statusOK)
+	owner.call(&api.Request{Operation: opRelease, Key: key, Token: token}, statusOK)
+	owner.call(&api.Request{Operation: opRenew, Key: key, Token: owner.getGrantedToken(ticket), IdempotencyKey: []byte("second")}, statusOK)
+	owner.call(&api.Request{Operation: opResolve, Key: key, IdempotencyKey: renewal.IdempotencyKey, SeenVersion: renewal.SeenVersion, Sequence: 1}, statusOutcomeExpired)
 }

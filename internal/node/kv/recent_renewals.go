@@ -13,7 +13,8 @@ import (
 
 // At a quota, the outcomes of a lease's renewals with idempotency keys share one hidden record of bounded size.
 // Its token is the lease's. Its value lists the latest renewals, newest first: the hash of the idempotency key,
-// the request's fingerprint and the version written. See journal/renewals-at-the-quota.md.
+// the request's fingerprint and the version written. Its ticket is the highest version of a renewal that a list of the key has
+// dropped. See journal/renewals-at-the-quota.md.
 const (
 	recentRenewalCount = 4
 	recentRenewalBytes = 3 * 8
@@ -39,7 +40,7 @@ func (e *Evaluator) addRecentRenewal(request *api.Request, keyHash, fingerprint 
 	e.listRenewal(getRecentRenewalsKey(request.Key), request, keyHash, fingerprint)
 }
 
-// listRenewal adds request to the list in the record of listKey, and returns the item that it drops, if there is one.
+// listRenewal adds request to the list in the record of listKey, and returns the items that it drops.
 func (e *Evaluator) listRenewal(listKey records.Key, request *api.Request, keyHash, fingerprint uint64) (dropped []byte) {
 	value := make([]byte, 0, recentRenewalCount*recentRenewalBytes)
 	for _, field := range [...]uint64{keyHash, fingerprint, uint64(e.getNextVersion())} {
@@ -50,12 +51,22 @@ func (e *Evaluator) listRenewal(listKey records.Key, request *api.Request, keyHa
 	if stored.Token == request.Token {
 		keptBytes := min(len(stored.Value), cap(value)-len(value))
 		value, dropped = append(value, stored.Value[:keptBytes]...), stored.Value[keptBytes:]
+	} else {
+		dropped = stored.Value // Those of an earlier lease.
 	}
-	e.writeRetained(&records.Record{Key: listKey, Value: value, Token: request.Token})
+	e.writeRetained(&records.Record{Key: listKey, Value: value, Token: request.Token, Ticket: max(stored.Ticket, getNewestVersion(dropped))})
 	if !isPlainRenewal(request) {
 		e.addToRenewalKeySet(request.Key, keyHash)
 	}
 	return dropped
+}
+
+// getNewestVersion returns the version of the first of items, or 0.
+func getNewestVersion(items []byte) uint64 {
+	if len(items) == 0 {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(items[recentRenewalBytes-8:])
 }
 
 // addHolderRenewal is addRecentRenewal for a holder of a shared key. A RESOLVE has no token by which to find the holder's
@@ -65,18 +76,21 @@ func (e *Evaluator) addHolderRenewal(request *api.Request, key records.Key, fing
 		return marshalResponse(&api.Response{Version: version, Token: request.Token})
 	}
 	var stored tailRecord
-	if dropped := e.listRenewal(getHolderRenewalsKey(request.Key, request.Token), request, key.Number, fingerprint); len(dropped) > 0 {
-		droppedKey, fields := key, codec.NewReader(dropped)
-		droppedKey.Number, _ = fields.ReadUint64(), fields.ReadUint64()
+	dropped := e.listRenewal(getHolderRenewalsKey(request.Key, request.Token), request, key.Number, fingerprint)
+	droppedVersion := getNewestVersion(dropped)
+	if len(dropped) > 0 {
+		droppedKey := key
+		droppedKey.Number = binary.LittleEndian.Uint64(dropped)
 		// That record can have expired, and another request can have used its idempotency key since.
-		if e.lookUp(droppedKey, &stored); bytes.Equal(stored.Value, encodeOutcome(fields.ReadUint64())) {
+		if e.lookUp(droppedKey, &stored); bytes.Equal(stored.Value, encodeOutcome(droppedVersion)) {
 			e.write(&records.Record{Key: droppedKey, IsRemoved: true}, eventDropRenewal)
 		}
 	}
 	e.writeRetained(&records.Record{Key: key, Value: encodeOutcome(uint64(e.getNextVersion())), Token: fingerprint})
-	if !isPlainRenewal(request) {
+	if !isPlainRenewal(request) || droppedVersion != 0 {
 		// loadRecentRenewal searches the key set only while this record exists.
 		e.lookUp(getRecentRenewalsKey(request.Key), &stored)
+		stored.Ticket = max(stored.Ticket, droppedVersion)
 		e.writeRetained(&stored.Record)
 	}
 }
@@ -127,4 +141,12 @@ func (e *Evaluator) getRecentRenewalFloor(name []byte, token uint64) (floor ids.
 		}
 	}
 	return floor
+}
+
+// mayResolveDroppedRenewal reports whether the RESOLVE request, whose idempotency key has no outcome, may name a plain
+// renewal that listRenewal has dropped. Such a renewal is in no key set.
+func (e *Evaluator) mayResolveDroppedRenewal(request *api.Request) bool {
+	var stored tailRecord
+	e.lookUp(getRecentRenewalsKey(request.Key), &stored)
+	return request.SeenVersion < stored.Ticket
 }

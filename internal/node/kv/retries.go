@@ -23,8 +23,12 @@ func (e *Evaluator) evaluateWrite(request *api.Request, response *api.Response) 
 }
 
 // resolve evaluates a RESOLVE that has found no outcome. Storing its own stops every later attempt.
-func (e *Evaluator) resolve(_ *api.Request, response *api.Response) {
+func (e *Evaluator) resolve(request *api.Request, response *api.Response) {
 	response.Status = api.Status_STATUS_NEVER_APPLIED
+	if len(request.IdempotencyKey) > 0 && e.mayResolveDroppedRenewal(request) {
+		response.Status = api.Status_STATUS_OUTCOME_EXPIRED
+		response.Message = "at the quota, the outcome of a renewal has been dropped since seen_version, and may have been that of this idempotency key"
+	}
 }
 
 func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Response) {
