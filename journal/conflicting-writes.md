@@ -31,7 +31,7 @@ Python has a list of four operations instead of a generated copy. Java needs non
 
 | Choice | Reason |
 |---|---|
-| A revocation ignores plain renewals, unless it is immediate and has a token. | It keeps their deadline. At first any with a token counted them, so a holder that renewed in a loop would have starved `lease revoke`. |
+| A revocation with a token is rejected only once. | A holder that renewed in a loop [starved `lease revoke`](bugs/revocation-starves.md). Ignoring only plain renewals, and only without `--immediate`, was not enough. |
 | A plain renewal is never ordered. | It undoes nothing, and would be rejected after each failover. |
 | The gateway orders the added kinds only at cluster version 5. | Otherwise an old owner could apply a write that a new one has rejected for good. |
 

@@ -69,6 +69,8 @@ type markTable struct {
 	rotatedAt time.Duration
 	// renewalRuns holds only the leases on which an ordered write has been rejected in the current generation.
 	renewalRuns map[uint64]renewalRun
+	// revocationFloors holds, by hashLease, the lowest seen_version with which a revocation prevails over the writes of its lease.
+	revocationFloors map[uint64]ids.Version
 }
 
 // newMarkTable returns the table of a new owner of store.
@@ -96,7 +98,7 @@ func (t *markTable) getWriteVersion(name []byte) ids.Version {
 }
 
 func (t *markTable) getMemoryBytes() int {
-	return (len(t.current.versions) + len(t.previous.versions) + len(t.renewalRuns)) * markBytes
+	return (len(t.current.versions) + len(t.previous.versions) + len(t.renewalRuns) + len(t.revocationFloors)) * markBytes
 }
 
 func (t *markTable) rotate(now time.Duration) {
@@ -105,7 +107,7 @@ func (t *markTable) rotate(now time.Duration) {
 
 // makeRoom ends the current generation if it is full.
 func (t *markTable) makeRoom(now time.Duration) {
-	if len(t.current.versions)+len(t.renewalRuns) >= maxGenerationLength || len(t.current.prefixLengths) >= maxPrefixLengthCount {
+	if len(t.current.versions)+len(t.renewalRuns)+len(t.revocationFloors) >= maxGenerationLength || len(t.current.prefixLengths) >= maxPrefixLengthCount {
 		t.rotate(now)
 	}
 }
@@ -193,12 +195,30 @@ func (e *Evaluator) rejectOvertakenWrite(request *api.Request, response *api.Res
 	if lastVersion <= ids.Version(request.SeenVersion) || e.isCertainToFail(request) {
 		return false
 	}
+	if request.Operation == api.Operation_OPERATION_LEASE_REVOKE && request.Token != 0 && e.admitRevocation(request, lastVersion) {
+		return false
+	}
 	if e.dependency = e.tailVersion; lastVersion > e.tailVersion {
 		e.advanceVersion()
 	}
 	response.Status, response.IsSeenVersionStale = api.Status_STATUS_NEVER_APPLIED, true
 	response.Message = fmt.Sprintf("a key of the write may have been written since seen_version %d", request.SeenVersion)
 	return true
+}
+
+// admitRevocation reports whether the overtaken revocation request, which has a token, applies nevertheless. It does if it
+// has begun after the rejection of another, so that a holder which writes in each round trip cannot prevent its revocation.
+// The floor exceeds the seen_version of every rejected attempt, whose duplicates so stay rejected.
+func (e *Evaluator) admitRevocation(request *api.Request, lastVersion ids.Version) bool {
+	hash := hashLease(request.Key, request.Token)
+	if floor, isFound := e.marks.revocationFloors[hash]; isFound {
+		return ids.Version(request.SeenVersion) >= floor
+	}
+	if e.marks.makeRoom(e.now); e.marks.revocationFloors == nil {
+		e.marks.revocationFloors = map[uint64]ids.Version{}
+	}
+	e.marks.revocationFloors[hash] = max(lastVersion, e.tailVersion)
+	return false
 }
 
 // findLastConflict returns an upper bound on the version of the last write that request must not overwrite.
@@ -222,9 +242,7 @@ func (e *Evaluator) findLastConflict(request *api.Request) (lastVersion ids.Vers
 		}
 		return lastVersion
 	default:
-		// A revocation that keeps the holder's deadline must not starve behind its renewals.
-		keepsDeadline := request.Operation == api.Operation_OPERATION_LEASE_REVOKE && !request.IsImmediate
-		return e.findLastWrite(request.Key, request.Token, request.CanUndoRenewal() && !keepsDeadline, seenVersion)
+		return e.findLastWrite(request.Key, request.Token, request.CanUndoRenewal(), seenVersion)
 	}
 }
 

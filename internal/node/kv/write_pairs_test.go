@@ -209,12 +209,24 @@ func TestKeyedRemovalsNeedNoReserve(t *testing.T) {
 }
 
 func TestRenewalsStarveNoOrderedRevocation(t *testing.T) {
-	owner := newTestOwner(t)
-	token := owner.call(newPairAcquisition(0), statusOK).Token
-	for _, expected := range []api.Status{statusNeverApplied, statusOK} {
-		revocation := owner.order(&api.Request{Operation: opRevoke, Key: []byte("key"), Token: token})
-		owner.call(&api.Request{Operation: opRenew, Key: []byte("key"), Token: token}, statusOK)
-		owner.call(revocation, expected)
+	for _, permitCount := range []uint32{0, 1} {
+		for _, kind := range []struct{ hasValue, isImmediate bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+			owner := newTestOwner(t)
+			token := owner.call(newPairAcquisition(permitCount), statusOK).Token
+			startOvertaken := func() *api.Request {
+				revocation := owner.order(&api.Request{Operation: opRevoke, Key: []byte("key"), Token: token, IsImmediate: kind.isImmediate})
+				owner.call(&api.Request{Operation: opRenew, Key: []byte("key"), Token: token, HasValue: kind.hasValue}, statusOK)
+				return revocation
+			}
+			first, concurrent := startOvertaken(), startOvertaken()
+			owner.call(first, statusNeverApplied)
+			second := startOvertaken()
+			owner.call(first, statusNeverApplied)
+			owner.call(concurrent, statusNeverApplied)
+			owner.call(second, statusOK)
+			if !kind.isImmediate {
+				owner.call(newPairAcquisition(permitCount), statusLeaseHeld)
+			}
+		}
 	}
-	owner.call(newPairAcquisition(0), statusLeaseHeld)
 }
