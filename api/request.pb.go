@@ -202,6 +202,12 @@ type Request struct {
 	// max_value_bytes, unless it is 0, makes GET return omitted_value_bytes in place of a larger value. An owner of
 	// release 0.3.0 answers INVALID.
 	MaxValueBytes uint32 `protobuf:"varint,57,opt,name=max_value_bytes,json=maxValueBytes,proto3" json:"max_value_bytes,omitempty"`
+	// with_holders adds the holders of shared keys to a LIST of leases with keys_only. Each has the key of its semaphore or
+	// read lock, and a page can have up to twice the limit. An owner of release 0.4.0 ignores it.
+	WithHolders bool `protobuf:"varint,58,opt,name=with_holders,json=withHolders,proto3" json:"with_holders,omitempty"`
+	// start_token is the next_start_token of the previous page. The page then begins with the holders of the key start_after
+	// that have at least this token.
+	StartToken    uint64 `protobuf:"varint,59,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +620,20 @@ func (x *Request) GetMaxValueBytes() uint32 {
 	return 0
 }
 
+func (x *Request) GetWithHolders() bool {
+	if x != nil {
+		return x.WithHolders
+	}
+	return false
+}
+
+func (x *Request) GetStartToken() uint64 {
+	if x != nil {
+		return x.StartToken
+	}
+	return 0
+}
+
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -694,8 +714,10 @@ type Response struct {
 	Windows []uint32 `protobuf:"varint,111,rep,packed,name=windows,proto3" json:"windows,omitempty"`
 	// omitted_value_bytes is the size of a value that exceeds the request's max_value_bytes.
 	OmittedValueBytes uint32 `protobuf:"varint,57,opt,name=omitted_value_bytes,json=omittedValueBytes,proto3" json:"omitted_value_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// next_start_token is set if further holders of the key next_start_after may follow.
+	NextStartToken uint64 `protobuf:"varint,59,opt,name=next_start_token,json=nextStartToken,proto3" json:"next_start_token,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1036,12 +1058,19 @@ func (x *Response) GetOmittedValueBytes() uint32 {
 	return 0
 }
 
+func (x *Response) GetNextStartToken() uint64 {
+	if x != nil {
+		return x.NextStartToken
+	}
+	return 0
+}
+
 var File_api_request_proto protoreflect.FileDescriptor
 
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\x9e\x0f\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\xe2\x0f\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -1107,8 +1136,11 @@ const file_api_request_proto_rawDesc = "" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x15\n" +
 	"\x05actor\x18\x9e\x01 \x01(\tR\x05actor\x12\x1b\n" +
 	"\tqueued_ms\x18o \x01(\rR\bqueuedMs\x12&\n" +
-	"\x0fmax_value_bytes\x189 \x01(\rR\rmaxValueBytesB\x11\n" +
-	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xdc\r\n" +
+	"\x0fmax_value_bytes\x189 \x01(\rR\rmaxValueBytes\x12!\n" +
+	"\fwith_holders\x18: \x01(\bR\vwithHolders\x12\x1f\n" +
+	"\vstart_token\x18; \x01(\x04R\n" +
+	"startTokenB\x11\n" +
+	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\x86\x0e\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -1160,7 +1192,8 @@ const file_api_request_proto_rawDesc = "" +
 	"is_offered\x18\x9b\x01 \x01(\bR\tisOffered\x12$\n" +
 	"\rsession_proof\x18\x9f\x01 \x01(\rR\fsessionProof\x12\x18\n" +
 	"\awindows\x18o \x03(\rR\awindows\x12.\n" +
-	"\x13omitted_value_bytes\x189 \x01(\rR\x11omittedValueBytesJ\x06\b\x83\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18J\x04\b#\x10$*\xcc\x01\n" +
+	"\x13omitted_value_bytes\x189 \x01(\rR\x11omittedValueBytes\x12(\n" +
+	"\x10next_start_token\x18; \x01(\x04R\x0enextStartTokenJ\x06\b\x83\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18J\x04\b#\x10$*\xcc\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +

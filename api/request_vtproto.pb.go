@@ -72,6 +72,8 @@ func (m *Request) CloneVT() *Request {
 	r.Actor = m.Actor
 	r.QueuedMs = m.QueuedMs
 	r.MaxValueBytes = m.MaxValueBytes
+	r.WithHolders = m.WithHolders
+	r.StartToken = m.StartToken
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -161,6 +163,7 @@ func (m *Response) CloneVT() *Response {
 	r.IsOffered = m.IsOffered
 	r.SessionProof = m.SessionProof
 	r.OmittedValueBytes = m.OmittedValueBytes
+	r.NextStartToken = m.NextStartToken
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -372,6 +375,12 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.MaxValueBytes != that.MaxValueBytes {
 		return false
 	}
+	if this.WithHolders != that.WithHolders {
+		return false
+	}
+	if this.StartToken != that.StartToken {
+		return false
+	}
 	if this.RequestedClass != that.RequestedClass {
 		return false
 	}
@@ -565,6 +574,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if this.OmittedValueBytes != that.OmittedValueBytes {
 		return false
 	}
+	if this.NextStartToken != that.NextStartToken {
+		return false
+	}
 	if this.Window != that.Window {
 		return false
 	}
@@ -738,6 +750,25 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.StartToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartToken))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.WithHolders {
+		i--
+		if m.WithHolders {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.MaxValueBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxValueBytes))
@@ -1272,6 +1303,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.NextStartToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextStartToken))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.OmittedValueBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedValueBytes))
 		i--
@@ -1690,6 +1728,12 @@ func (m *Request) SizeVT() (n int) {
 	if m.MaxValueBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxValueBytes))
 	}
+	if m.WithHolders {
+		n += 3
+	}
+	if m.StartToken != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartToken))
+	}
 	if m.RequestedClass != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestedClass))
 	}
@@ -1847,6 +1891,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.OmittedValueBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedValueBytes))
+	}
+	if m.NextStartToken != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextStartToken))
 	}
 	if m.Window != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Window))
@@ -2853,6 +2900,45 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithHolders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithHolders = bool(v != 0)
+		case 59:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartToken", wireType)
+			}
+			m.StartToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartToken |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4001,6 +4087,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OmittedValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 59:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextStartToken", wireType)
+			}
+			m.NextStartToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextStartToken |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5311,6 +5416,45 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithHolders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithHolders = bool(v != 0)
+		case 59:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartToken", wireType)
+			}
+			m.StartToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartToken |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestedClass", wireType)
@@ -6451,6 +6595,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OmittedValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 59:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextStartToken", wireType)
+			}
+			m.NextStartToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextStartToken |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

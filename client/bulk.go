@@ -15,7 +15,7 @@ import (
 type BulkOptions struct {
 	// StartAfter skips the keys up to and including it.
 	StartAfter string
-	// Limit bounds the number of keys that the call tries to remove. 0 means all.
+	// Limit bounds the number of keys that the call tries to remove. 0 means all. Further permits of the last key do not count.
 	Limit int
 	// AllowEmptyPrefix lets DeletePrefix delete every plain key of the cluster.
 	AllowEmptyPrefix bool
@@ -61,7 +61,7 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string, options BulkOp
 
 // RevokeLeases is RevokeLease for each lease of holder whose key starts with prefix. It ends no lease that has passed
 // to another holder meanwhile, and does not stop holder from acquiring again. It fails as DeletePrefix does.
-// It omits the holders of shared keys. Without Immediately it skips attached leases, which end with their sessions.
+// It includes permits and read locks. Without Immediately it skips attached leases, which end with their sessions.
 func (c *Client) RevokeLeases(ctx context.Context, prefix, holder string, options BulkOptions) (BulkResult, error) {
 	if holder == "" {
 		return BulkResult{}, fmt.Errorf("%w: holder is empty", ErrInvalid)
@@ -69,7 +69,7 @@ func (c *Client) RevokeLeases(ctx context.Context, prefix, holder string, option
 	if err := c.endEarlierWrites(ctx, prefix); err != nil {
 		return BulkResult{}, err
 	}
-	filter := clientcore.ListOptions{Kind: api.ListKind_LIST_KIND_LEASES, Holder: []byte(holder)}
+	filter := clientcore.ListOptions{Kind: api.ListKind_LIST_KIND_LEASES, Holder: []byte(holder), WithHolders: true}
 	lister := c.newLister(prefix, options.getListOptions(), filter)
 	revoke := func(record Record) Operation {
 		return OpRevoke(record.Key, WithToken(record.Token), Option{isImmediate: options.Immediately, actor: options.Actor})

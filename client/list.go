@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -67,7 +68,9 @@ type Lister struct {
 	account *proxyAccount
 	// remainingCount is the rest of Limit.
 	remainingCount int
-	hasMore        bool
+	// sharedKey is the key of the last record if that is a holder. Its other holders follow despite Limit, since StartAfter would skip them.
+	sharedKey []byte
+	hasMore   bool
 }
 
 // NewLister starts a list, as List describes it. The caller must call Close.
@@ -100,7 +103,7 @@ func (l *Lister) Next(ctx context.Context) ([]Record, error) {
 }
 
 func (l *Lister) readPage(ctx context.Context) ([]*api.Record, error) {
-	if !l.hasMore || l.remainingCount == 0 {
+	if !l.hasMore || l.remainingCount == 0 && l.sharedKey == nil {
 		return nil, io.EOF
 	}
 	ctx, cancel := l.client.limitContext(ctx)
@@ -109,18 +112,33 @@ func (l *Lister) readPage(ctx context.Context) ([]*api.Record, error) {
 	err := l.client.waitUntil(ctx, l.ready, getRequestError, l.core.AddLastError, func() (isReady bool, err error) {
 		var isLast bool
 		page, isLast, err = l.core.Take()
-		l.hasMore = !isLast || len(page) > l.remainingCount
+		l.hasMore = !isLast
 		return len(page) > 0 || isLast, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if len(page) == 0 {
+	if page = l.applyLimit(page); len(page) == 0 {
 		return nil, io.EOF
 	}
-	page = page[:min(len(page), l.remainingCount)]
-	l.remainingCount -= len(page)
 	return page, nil
+}
+
+// applyLimit returns the records of page that Limit admits.
+func (l *Lister) applyLimit(page []*api.Record) []*api.Record {
+	count := min(len(page), l.remainingCount)
+	if l.remainingCount -= count; count > 0 {
+		if l.sharedKey = nil; page[count-1].PermitCount != 0 && page[count-1].Token != 0 {
+			l.sharedKey = page[count-1].Key
+		}
+	}
+	for count < len(page) && bytes.Equal(page[count].Key, l.sharedKey) {
+		count++
+	}
+	if count < len(page) {
+		l.hasMore, l.sharedKey = true, nil
+	}
+	return page[:count]
 }
 
 // iterateList yields each converted record of the list that start begins, and then its error if it fails.

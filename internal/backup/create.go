@@ -75,7 +75,11 @@ func copyPartition(ctx context.Context, store fanout.Requester, send fanout.Send
 	if err != nil {
 		return err
 	}
+	var sharedKeys []string
 	for key, record := range image.records {
+		if record.HolderCount != 0 {
+			sharedKeys = append(sharedKeys, key)
+		}
 		if key == markerKey || record.Token != 0 && strings.HasPrefix(key, lockPrefix) {
 			return errIncompleteSource
 		}
@@ -84,6 +88,11 @@ func copyPartition(ctx context.Context, store fanout.Requester, send fanout.Send
 		}
 		record.SessionKey, record.SessionToken, record.IsSession, record.IsOffered = nil, 0, false, false
 	}
+	holderTTLMs, err := readLongestHolderTTL(send, sharedKeys)
+	if err != nil {
+		return err
+	}
+	w.longestHolderTTLMs = max(w.longestHolderTTLMs, holderTTLMs)
 	// The fences are read second, so that each is at least as high as it was at the image's version.
 	fences, err := readFences(send)
 	if err != nil {
@@ -111,6 +120,37 @@ func copyPartition(ctx context.Context, store fanout.Requester, send fanout.Send
 // An attached lease keeps its TTL.
 func isRestorable(record *api.Record) bool {
 	return record.Token != 0 || record.SessionToken == 0 && record.HolderCount == 0
+}
+
+// readLongestHolderTTL returns the longest TTL among the holders of sharedKeys, in milliseconds. It sorts sharedKeys.
+func readLongestHolderTTL(send fanout.Sender, sharedKeys []string) (ttlMs uint32, _ error) {
+	slices.Sort(sharedKeys)
+	for startToken := uint64(1); len(sharedKeys) > 0; {
+		page, err := send(&api.Request{
+			Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_LEASES, WithHolders: true,
+			StartAfter: []byte(sharedKeys[0]), StartToken: startToken, KeysOnly: true,
+		})
+		if err != nil {
+			return 0, err
+		}
+		for _, record := range page.Records {
+			if record.PermitCount != 0 {
+				ttlMs = max(ttlMs, record.TtlMs)
+			}
+		}
+		if !page.HasMore {
+			break
+		}
+		// The next page begins at a shared key, and so skips the leases before it.
+		index, isShared := slices.BinarySearch(sharedKeys, string(page.NextStartAfter))
+		if startToken = 1; isShared && page.NextStartToken != 0 {
+			startToken = page.NextStartToken
+		} else if isShared {
+			index++
+		}
+		sharedKeys = sharedKeys[index:]
+	}
+	return ttlMs, nil
 }
 
 func readIdempotencyKeys(send fanout.Sender) (keys []*api.Record, _ error) {

@@ -34,9 +34,11 @@ var (
 // Later format versions must keep the magic, the version and the checksum at their positions.
 const (
 	// A backup has the lowest version that can hold it, so that earlier releases can restore as many as possible.
-	// formatVersion has the layout of keyFormatVersion. It marks versions that follow the clock, which a restore by
+	// formatVersion adds the longest TTL of a holder of a shared key, before the predecessors.
+	formatVersion = 5
+	// clockFormatVersion has the layout of keyFormatVersion. It marks versions that follow the clock, which a restore by
 	// release 0.3.0 would put years ahead of it. It adds the parts of namespaces.
-	formatVersion = 4
+	clockFormatVersion = 4
 	// keyFormatVersion adds idempotency keys, and the cluster's predecessors and their count before the footer.
 	keyFormatVersion       = 3
 	fenceFormatVersion     = 2
@@ -92,6 +94,8 @@ type writer struct {
 	// predecessors holds the IDs of the clusters that the backup's cluster has replaced.
 	predecessors  []uint64
 	lastNamespace string
+	// The holders of shared keys are not saved, so the file states their longest TTL if no record has one as long.
+	longestRecordTTLMs, longestHolderTTLMs uint32
 	// output keeps its first error, and returns it from every later call.
 	output  *bufio.Writer
 	summary Summary
@@ -132,7 +136,7 @@ func createWriter(path string) (*writer, error) {
 func (w *writer) addRecord(record *api.Record) error {
 	switch {
 	case record.NamespacePart != nil:
-		w.version = formatVersion
+		w.version = clockFormatVersion
 		w.summary.countNamespace(record, &w.lastNamespace)
 	case record.IdempotencyHash != nil:
 		w.version = max(w.version, keyFormatVersion)
@@ -144,6 +148,7 @@ func (w *writer) addRecord(record *api.Record) error {
 	if record.Token != 0 {
 		w.summary.LeaseCount++
 	}
+	w.longestRecordTTLMs = max(w.longestRecordTTLMs, record.TtlMs)
 	_, err := w.output.Write(frame.AppendMessage(w.output.AvailableBuffer(), record))
 	return err
 }
@@ -152,7 +157,11 @@ func (w *writer) addRecord(record *api.Record) error {
 func (w *writer) finishContent() error {
 	version := w.version
 	if w.summary.HighestVersion >= ids.MinVersionFloor {
+		version = clockFormatVersion
+	}
+	if w.longestHolderTTLMs > w.longestRecordTTLMs {
 		version = formatVersion
+		_ = binary.Write(w.output, binary.LittleEndian, uint64(w.longestHolderTTLMs))
 	}
 	if len(w.predecessors) > 0 || version >= keyFormatVersion {
 		version = max(version, keyFormatVersion)
@@ -197,7 +206,7 @@ func (w *writer) discard() {
 // File is an open backup that has been verified whole.
 type File struct {
 	Summary
-	// LongestTTL is that of any lease in the backup, or 0.
+	// LongestTTL is that of any lease, permit or read lock at the time of the backup, or 0.
 	LongestTTL time.Duration
 	// aboveVersion makes a restore rewrite what an earlier attempt has written at or below it.
 	aboveVersion uint64
@@ -263,6 +272,13 @@ func (f *File) verify() error {
 			return fmt.Errorf("%w: its predecessors: %w", ErrDamaged, err)
 		}
 	}
+	if version > clockFormatVersion {
+		ttlMs := []uint64{0}
+		if err := f.readBackward(ttlMs); err != nil {
+			return fmt.Errorf("%w: its longest TTL: %w", ErrDamaged, err)
+		}
+		f.LongestTTL = time.Duration(ttlMs[0]) * time.Millisecond
+	}
 	var lastNamespace string
 	return f.visitRecords(func(record *api.Record) error {
 		if record.NamespacePart != nil {
@@ -273,22 +289,23 @@ func (f *File) verify() error {
 	})
 }
 
-// readPredecessors lowers footerOffset to the start of their list.
+// readBackward reads the values that end at footerOffset, and lowers it to their start.
+func (f *File) readBackward(values []uint64) error {
+	length := 8 * int64(len(values))
+	f.footerOffset -= length
+	return binary.Read(io.NewSectionReader(f.content, f.footerOffset, length), binary.LittleEndian, values)
+}
+
 func (f *File) readPredecessors() error {
-	readBackward := func(values []uint64) error {
-		length := 8 * int64(len(values))
-		f.footerOffset -= length
-		return binary.Read(io.NewSectionReader(f.content, f.footerOffset, length), binary.LittleEndian, values)
-	}
 	count := []uint64{0}
-	if err := readBackward(count); err != nil {
+	if err := f.readBackward(count); err != nil {
 		return err
 	}
 	if count[0] > api.MaxPredecessorCount {
 		return fmt.Errorf("the count is %d, expected at most %d", count[0], api.MaxPredecessorCount)
 	}
 	f.predecessors = make([]uint64, count[0])
-	return readBackward(f.predecessors)
+	return f.readBackward(f.predecessors)
 }
 
 // visitRecords calls visit with each record, fence, idempotency key and part of a namespace, which visit may keep.

@@ -151,8 +151,7 @@ func newLeaseRevokeCommand(g *globals) *cobra.Command {
 		Use:   "revoke KEY | --holder ID [PREFIX]",
 		Short: "End a lease, or all leases of a holder, without the token",
 		Long: `End a lease without its token. It needs the administrator role.
-With --holder, end each lease of that holder whose key starts with PREFIX, and print their number.
-That omits shared keys: take the tokens of their holders from 'lease history', and pass each as --lease-token.
+With --holder, end each lease, permit and read lock of that holder whose key starts with PREFIX, and print their number.
 
 The token stops working at once, but the holder may learn of that only at its next renewal. So the key is free when
 the lease would have expired, or earlier if the holder releases it. If you know that the holder is dead, use --immediate.

@@ -92,7 +92,7 @@ func (r *restoreFlags) checkPhase(command *cobra.Command, phase wire.RestorePhas
 		return newUsageError("--test-copy needs a cluster that was bootstrapped without --await-restore")
 	default:
 		return requireLeaseDelay(command, fmt.Sprintf(
-			"after the backup (the longest TTL in it is %v, but it omits semaphores and read locks)", file.LongestTTL))
+			"after the backup (the longest TTL at its time was %v, without semaphores and read locks if release 0.4.0 has taken or served it)", file.LongestTTL))
 	}
 }
 

@@ -40,6 +40,7 @@ const (
 	argumentPermitCount
 	argumentIsSession
 	argumentMaxValueBytes
+	argumentWithHolders
 )
 
 // argumentNames is in the order of the constants.
@@ -47,7 +48,7 @@ var argumentNames = [...]string{
 	"key", "value", "token", "if_version", "if_absent", "holder", "ttl_ms", "ticket", "wait_ms", "transaction",
 	"start_after", "limit", "keys_only", "is_prefix", "after_version", "skip_renewals", "repeat_count", "stream",
 	"list_kind", "with_lease_times", "fence", "other_route_hashes", "idempotency_hash", "is_immediate", "lease_delay_ms",
-	"session", "permit_count", "is_session", "max_value_bytes",
+	"session", "permit_count", "is_session", "max_value_bytes", "with_holders",
 }
 
 const (
@@ -72,7 +73,7 @@ var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_LOCK_CANCEL:   argumentKey | argumentTicket,
 	api.Operation_OPERATION_TRANSACTION:   argumentTransaction | argumentMaxValueBytes,
 	api.Operation_OPERATION_LIST: pageArguments | argumentStartAfter | argumentListKind | argumentHolder |
-		argumentAfterVersion | argumentIdempotencyHash | argumentSession,
+		argumentAfterVersion | argumentIdempotencyHash | argumentSession | argumentWithHolders,
 	api.Operation_OPERATION_WATCH:         watchArguments,
 	api.Operation_OPERATION_STREAM:        argumentStream,
 	api.Operation_OPERATION_RESOLVE:       argumentKey,
@@ -131,6 +132,7 @@ func getArguments(request *api.Request) argumentSet {
 		includeIf(request.PermitCount != 0, argumentPermitCount) |
 		includeIf(request.IsSession, argumentIsSession) |
 		includeIf(request.MaxValueBytes != 0, argumentMaxValueBytes) |
+		includeIf(request.WithHolders || request.StartToken != 0, argumentWithHolders) |
 		includeIf(request.LeaseDelayMs != nil, argumentLeaseDelay)
 }
 

@@ -173,6 +173,8 @@ func checkListKind(request *api.Request) *rejection {
 		return rejectAsInvalid("list_kind %d is unknown", int32(request.ListKind))
 	case len(request.Holder) > 0 && request.ListKind != api.ListKind_LIST_KIND_LEASES:
 		return rejectAsInvalid("%v does not accept holder with %v", request.Operation, request.ListKind)
+	case request.WithHolders && (request.ListKind != api.ListKind_LIST_KIND_LEASES || !request.KeysOnly), request.StartToken != 0 && !request.WithHolders:
+		return rejectAsInvalid("%v accepts with_holders only with %v and keys_only, and start_token only with with_holders", request.Operation, api.ListKind_LIST_KIND_LEASES)
 	case (len(request.SessionKey) > 0) != (request.ListKind == api.ListKind_LIST_KIND_ATTACHED),
 		request.SessionToken != 0 && len(request.SessionKey) == 0:
 		return rejectAsInvalid("%v needs session_key with %v, and accepts a session only then", request.Operation, api.ListKind_LIST_KIND_ATTACHED)

@@ -15,7 +15,7 @@ After the repetition of a holder's keyed acquisition or renewal, a renewal with 
 ## Fix
 
 Cluster version 5 has `effectRestartHolderTTL`. `IsRecentlyRenewed` takes the token.
-The longest TTL that `restore` names as a hint has the same gap, since a backup has no holders. The message now says so.
+The longest TTL that `restore` names as a hint had [the same gap](holders-are-in-no-list.md).
 
 ## Test
 
@@ -23,4 +23,4 @@ The longest TTL that `restore` names as a hint has the same gap, since a backup 
 
 - A revoked holder keeps its key present, so `LEASE_LOST` can replace `NOT_FOUND`.
 - Above a quota, the recent renewals of an exclusive lease replace those of its predecessor, and a holder's stay. The repetition of such a renewal is then unknown or `LEASE_LOST`, and has no effect.
-  A `RESOLVE` by its idempotency key answers `NEVER_APPLIED` if it had no value or condition, as for any such renewal beyond the last four.
+  A `RESOLVE` by its idempotency key [is unknown too](resolve-denies-dropped-renewal.md).

@@ -283,3 +283,13 @@ def test_released_handles_are_freed_before_their_ttl(client, key):
             handles.add(lease)
     gc.collect()
     assert len(handles) <= 2
+
+
+def test_revoke_leases_ends_read_locks_beyond_one_page(client, other_client, key, monkeypatch):
+    monkeypatch.setattr("epochkv.aio._listing._FIRST_ROUND_RECORD_COUNT", 1)
+    leases = [client.acquire_lease(key + "shared", holder="dead", shared=True, ttl=3600) for _ in range(30)]
+    leases += [client.acquire_lease(key + name, holder="dead", ttl=3600) for name in ("a", "z")]
+    with other_client.acquire_lease(key + "shared", holder="other", shared=True):
+        assert client.revoke_leases("dead", prefix=key, immediate=True) == len(leases)
+        assert not any(lease.is_held() for lease in leases)
+    assert client.get(key + "shared") is None

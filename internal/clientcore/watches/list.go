@@ -26,6 +26,8 @@ type ListOptions struct {
 	Kind     api.ListKind
 	// Holder, if not empty, restricts a list of leases.
 	Holder []byte
+	// WithHolders adds the holders of shared keys to a list of leases, so that a key can have several records.
+	WithHolders bool
 	// SessionKey and SessionToken select the records of a list of attached ones.
 	SessionKey   []byte
 	SessionToken uint64
@@ -129,6 +131,7 @@ func (l *Lister) fetch(source *partitionReader) {
 	request := l.scope.newRequest(api.Operation_OPERATION_LIST, l.clusterID, source.partition)
 	request.StartAfter, request.KeysOnly, request.Limit = source.startAfter, l.options.KeysOnly, uint32(share-len(source.records))
 	request.ListKind, request.Holder = l.options.Kind, l.options.Holder
+	request.WithHolders, request.StartToken = l.options.WithHolders, source.startToken
 	request.SessionKey, request.SessionToken = l.options.SessionKey, l.options.SessionToken
 	l.call(source, request, func(response *api.Response) {
 		if !source.hasVersion {
@@ -139,6 +142,7 @@ func (l *Lister) fetch(source *partitionReader) {
 		} else if count := len(response.Records); count > 0 {
 			source.startAfter = response.Records[count-1].Key
 		}
+		source.startToken = response.NextStartToken
 		source.records, source.isExhausted = append(source.records, response.Records...), !response.HasMore
 		l.countRecords(response.Records)
 		if !slices.ContainsFunc(l.sources, func(other *partitionReader) bool { return other.call != nil }) {

@@ -150,6 +150,7 @@ func (l *Lister) trimSources() (discardedBytes int) {
 		if index >= 0 && source.call == nil { // An active call continues after the stream's records.
 			discardedBytes += EstimateBytes(source.records[index:]...)
 			source.records, source.startAfter, source.isExhausted = slices.Clone(source.records[:index]), startAfter, false
+			source.startToken = 0
 		}
 	}
 	return discardedBytes

@@ -17,9 +17,10 @@ type partitionReader struct {
 	hasVersion bool
 	call       *calls.Call
 
-	// records and startAfter belong to a list. isExhausted is true after its last page.
+	// records, startAfter and startToken belong to a list. isExhausted is true after its last page.
 	records     []*api.Record
 	startAfter  []byte
+	startToken  uint64
 	isExhausted bool
 	// minShare rises while the source's records keep a list's pages short.
 	minShare int

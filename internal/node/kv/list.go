@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
@@ -16,6 +17,10 @@ const (
 	maxScanLength    = 4096
 )
 
+func getScanLength(limit int) int {
+	return min(max(scanLengthFactor*limit, minScanLength), maxScanLength)
+}
+
 // answerList reads the committed state.
 func (e *Evaluator) answerList(read *query, response *api.Response) (isFinal bool) {
 	switch read.listKind {
@@ -25,6 +30,9 @@ func (e *Evaluator) answerList(read *query, response *api.Response) (isFinal boo
 		e.listNamespaces(read, response)
 	default:
 		e.listRecords(read, response)
+		if read.includesHolders {
+			e.addHolders(read, response)
+		}
 	}
 	return true
 }
@@ -41,7 +49,7 @@ func (e *Evaluator) listRecords(read *query, response *api.Response) {
 	isFiltered := read.listKind != api.ListKind_LIST_KIND_KEYS
 	scanLength := read.limit
 	if isFiltered {
-		scanLength = min(max(scanLengthFactor*read.limit, minScanLength), maxScanLength)
+		scanLength = getScanLength(read.limit)
 	}
 	table, results, pageBytes, nowMs := e.store.table, &e.results.records, 0, e.readWallTime()
 	var record tailRecord
@@ -75,6 +83,46 @@ func (e *Evaluator) listRecords(read *query, response *api.Response) {
 	if isFiltered && response.HasMore {
 		response.NextStartAfter = lastName
 	}
+}
+
+// addHolders merges the holders of shared keys into the page of leases in response. They are in another space, so they
+// need a second scan, and the page ends with whichever scan ends first.
+func (e *Evaluator) addHolders(read *query, response *api.Response) {
+	first := getWaiterKey(read.key, 0)
+	if bytes.Compare(read.startAfter, read.key) >= 0 {
+		if first = getWaiterKey(read.startAfter, math.MaxUint64); read.startToken != 0 {
+			first = getHolderKey(read.startAfter, read.startToken)
+		}
+	}
+	table, results, pageBytes, nowMs := e.store.table, &e.results.records, 0, e.readWallTime()
+	scanLength, maxCount := getScanLength(read.limit), results.usedCount+read.limit
+	slots := table.Ascend(first)
+	if read.holder != "" {
+		slots = table.AscendHolder(first, []byte(read.holder))
+	}
+	var record tailRecord
+	for record.slot = range slots {
+		record.MustDecode(table.Get(record.slot))
+		name := record.Key.Name
+		if record.Key.Space != first.Space || !bytes.HasPrefix(name, read.key) || response.HasMore && bytes.Compare(name, response.NextStartAfter) > 0 {
+			break
+		}
+		if results.usedCount >= maxCount || pageBytes >= maxPageBytes || scanLength <= 0 {
+			// The waiters of a key precede its holders.
+			response.HasMore, response.NextStartAfter, response.NextStartToken = true, name, max(record.Key.Number, holderNumberBase+1)-holderNumberBase
+			break
+		}
+		if record.isHolder() && !record.isRevoked() {
+			pageBytes += e.addListResult(read, &record, nowMs)
+		}
+		scanLength--
+	}
+	page := results.getAll()
+	slices.SortStableFunc(page, func(a, b *api.Record) int { return bytes.Compare(a.Key, b.Key) })
+	for response.HasMore && len(page) > 0 && bytes.Compare(page[len(page)-1].Key, response.NextStartAfter) > 0 {
+		page = page[:len(page)-1]
+	}
+	response.Records = page
 }
 
 // addListResult adds record to the results if read selects it, and returns the number of bytes added.

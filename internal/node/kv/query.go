@@ -33,10 +33,13 @@ type query struct {
 	sessionToken uint64
 	// startAfterHash continues a LIST of idempotency keys.
 	startAfterHash uint64
-	limit          int
-	isPrefix       bool
-	omitsValues    bool
-	skipsRenewals  bool
+	// startToken continues a LIST that includesHolders.
+	startToken      uint64
+	includesHolders bool
+	limit           int
+	isPrefix        bool
+	omitsValues     bool
+	skipsRenewals   bool
 }
 
 func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, callRef CallRef) (isParked bool) {
@@ -46,7 +49,7 @@ func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, c
 		operation: request.Operation, key: request.Key, startAfter: request.StartAfter,
 		after: ids.Version(request.AfterVersion), lockTicket: request.Ticket, limit: int(min(request.Limit, maxPageLength)),
 		isPrefix: request.IsPrefix, omitsValues: request.KeysOnly, skipsRenewals: request.SkipRenewals,
-		listKind: request.ListKind, holder: string(request.Holder),
+		listKind: request.ListKind, holder: string(request.Holder), includesHolders: request.WithHolders, startToken: request.StartToken,
 		sessionKey: string(request.SessionKey), sessionToken: request.SessionToken,
 		namespaceCall: string(request.Value),
 	}

@@ -301,7 +301,7 @@ class Client:
                 self._caller.handles.end_token(record.key, record.token, "its own client has revoked it")
             await self._remove_key(request)
 
-        filters = Request(key=encode_key(prefix), holder=encode_key(holder), keys_only=True)
+        filters = Request(key=encode_key(prefix), holder=encode_key(holder), keys_only=True, with_holders=True)
         filters.list_kind = request_pb2.LIST_KIND_LEASES
         return (await remove_listed_keys(self._caller, filters, revoke_record)).removed_count
 

@@ -39,6 +39,7 @@ class _Source:
     start_after: bytes = b""
     # The commit_version of the first page, from which a watch misses no change.
     version: int | None = None
+    start_token: int = 0
     records: list[protocol.Record] = field(default_factory=list)
     has_more: bool = True
 
@@ -93,10 +94,12 @@ class Lister:
         request = self._scope.build_request(protocol.OPERATION_LIST, source.partition)
         request.MergeFrom(self._filters)
         request.start_after, request.limit = source.start_after, source.page_length
+        request.start_token = source.start_token
         try:
             page = await self._caller.read(request, partition=source.partition)
         except PartitionSplitError:
             sibling = _Source(2 * source.partition + 1, source.page_length, source.start_after, source.version)
+            sibling.start_token = source.start_token
             source.partition *= 2
             self._sources.append(sibling)
             await gather_all(map(self._fetch_page, (source, sibling)))
@@ -107,4 +110,4 @@ class Lister:
             source.page_length = min(2 * source.page_length, _MAX_PAGE_LENGTH)
         source.records += page.records
         source.start_after = page.next_start_after or (page.records[-1].key if page.records else source.start_after)
-        source.has_more = page.has_more
+        source.has_more, source.start_token = page.has_more, page.next_start_token

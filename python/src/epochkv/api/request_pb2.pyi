@@ -21,7 +21,7 @@ LIST_KIND_SESSIONS: ListKind
 LIST_KIND_SNAPSHOT: ListKind
 
 class Request(_message.Message):
-    __slots__ = ["accepts_route_notices", "actor", "after_version", "allow_forwarding", "allow_replica", "call_id", "client_id", "cluster_id", "epoch", "has_value", "holder", "idempotency_hash", "idempotency_key", "if_absent", "if_version", "is_immediate", "is_ordered", "is_prefix", "is_restore", "is_retry", "is_session", "key", "keys_only", "known_routes", "lease_delay_ms", "limit", "list_kind", "max_value_bytes", "operation", "other_route_hashes", "partition", "permit_count", "queued_ms", "repeat_count", "requested_class", "route_hash", "scope", "seen_version", "sequence", "session_key", "session_proof", "session_token", "skip_renewals", "start_after", "starts_term", "stream", "ticket", "timeout_ms", "token", "transaction", "ttl_ms", "value", "wait_ms", "with_lease_times"]
+    __slots__ = ["accepts_route_notices", "actor", "after_version", "allow_forwarding", "allow_replica", "call_id", "client_id", "cluster_id", "epoch", "has_value", "holder", "idempotency_hash", "idempotency_key", "if_absent", "if_version", "is_immediate", "is_ordered", "is_prefix", "is_restore", "is_retry", "is_session", "key", "keys_only", "known_routes", "lease_delay_ms", "limit", "list_kind", "max_value_bytes", "operation", "other_route_hashes", "partition", "permit_count", "queued_ms", "repeat_count", "requested_class", "route_hash", "scope", "seen_version", "sequence", "session_key", "session_proof", "session_token", "skip_renewals", "start_after", "start_token", "starts_term", "stream", "ticket", "timeout_ms", "token", "transaction", "ttl_ms", "value", "wait_ms", "with_holders", "with_lease_times"]
     ACCEPTS_ROUTE_NOTICES_FIELD_NUMBER: _ClassVar[int]
     ACTOR_FIELD_NUMBER: _ClassVar[int]
     AFTER_VERSION_FIELD_NUMBER: _ClassVar[int]
@@ -67,6 +67,7 @@ class Request(_message.Message):
     SKIP_RENEWALS_FIELD_NUMBER: _ClassVar[int]
     STARTS_TERM_FIELD_NUMBER: _ClassVar[int]
     START_AFTER_FIELD_NUMBER: _ClassVar[int]
+    START_TOKEN_FIELD_NUMBER: _ClassVar[int]
     STREAM_FIELD_NUMBER: _ClassVar[int]
     TICKET_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
@@ -75,6 +76,7 @@ class Request(_message.Message):
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     WAIT_MS_FIELD_NUMBER: _ClassVar[int]
+    WITH_HOLDERS_FIELD_NUMBER: _ClassVar[int]
     WITH_LEASE_TIMES_FIELD_NUMBER: _ClassVar[int]
     accepts_route_notices: bool
     actor: str
@@ -120,6 +122,7 @@ class Request(_message.Message):
     session_token: int
     skip_renewals: bool
     start_after: bytes
+    start_token: int
     starts_term: bool
     stream: _stream_pb2.StreamChange
     ticket: int
@@ -129,11 +132,12 @@ class Request(_message.Message):
     ttl_ms: int
     value: bytes
     wait_ms: int
+    with_holders: bool
     with_lease_times: bool
-    def __init__(self, call_id: _Optional[int] = ..., operation: _Optional[_Union[_protocol_pb2.Operation, str]] = ..., cluster_id: _Optional[int] = ..., partition: _Optional[int] = ..., epoch: _Optional[int] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., seen_version: _Optional[int] = ..., is_retry: bool = ..., token: _Optional[int] = ..., if_version: _Optional[int] = ..., if_absent: bool = ..., has_value: bool = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., wait_ms: _Optional[int] = ..., transaction: _Optional[_Union[_protocol_pb2.Transaction, _Mapping]] = ..., start_after: _Optional[bytes] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., is_prefix: bool = ..., after_version: _Optional[int] = ..., skip_renewals: bool = ..., route_hash: _Optional[int] = ..., allow_forwarding: bool = ..., idempotency_key: _Optional[bytes] = ..., scope: _Optional[int] = ..., repeat_count: _Optional[int] = ..., is_restore: bool = ..., timeout_ms: _Optional[int] = ..., stream: _Optional[_Union[_stream_pb2.StreamChange, _Mapping]] = ..., list_kind: _Optional[_Union[ListKind, str]] = ..., with_lease_times: bool = ..., accepts_route_notices: bool = ..., allow_replica: bool = ..., other_route_hashes: _Optional[_Iterable[int]] = ..., known_routes: _Optional[_Union[_route_pb2.KnownRoutes, _Mapping]] = ..., starts_term: bool = ..., idempotency_hash: _Optional[int] = ..., lease_delay_ms: _Optional[int] = ..., is_ordered: bool = ..., is_immediate: bool = ..., requested_class: _Optional[_Union[_flow_pb2.RequestClass, str]] = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., session_proof: _Optional[int] = ..., permit_count: _Optional[int] = ..., is_session: bool = ..., actor: _Optional[str] = ..., queued_ms: _Optional[int] = ..., max_value_bytes: _Optional[int] = ...) -> None: ...
+    def __init__(self, call_id: _Optional[int] = ..., operation: _Optional[_Union[_protocol_pb2.Operation, str]] = ..., cluster_id: _Optional[int] = ..., partition: _Optional[int] = ..., epoch: _Optional[int] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., seen_version: _Optional[int] = ..., is_retry: bool = ..., token: _Optional[int] = ..., if_version: _Optional[int] = ..., if_absent: bool = ..., has_value: bool = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., wait_ms: _Optional[int] = ..., transaction: _Optional[_Union[_protocol_pb2.Transaction, _Mapping]] = ..., start_after: _Optional[bytes] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., is_prefix: bool = ..., after_version: _Optional[int] = ..., skip_renewals: bool = ..., route_hash: _Optional[int] = ..., allow_forwarding: bool = ..., idempotency_key: _Optional[bytes] = ..., scope: _Optional[int] = ..., repeat_count: _Optional[int] = ..., is_restore: bool = ..., timeout_ms: _Optional[int] = ..., stream: _Optional[_Union[_stream_pb2.StreamChange, _Mapping]] = ..., list_kind: _Optional[_Union[ListKind, str]] = ..., with_lease_times: bool = ..., accepts_route_notices: bool = ..., allow_replica: bool = ..., other_route_hashes: _Optional[_Iterable[int]] = ..., known_routes: _Optional[_Union[_route_pb2.KnownRoutes, _Mapping]] = ..., starts_term: bool = ..., idempotency_hash: _Optional[int] = ..., lease_delay_ms: _Optional[int] = ..., is_ordered: bool = ..., is_immediate: bool = ..., requested_class: _Optional[_Union[_flow_pb2.RequestClass, str]] = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., session_proof: _Optional[int] = ..., permit_count: _Optional[int] = ..., is_session: bool = ..., actor: _Optional[str] = ..., queued_ms: _Optional[int] = ..., max_value_bytes: _Optional[int] = ..., with_holders: bool = ..., start_token: _Optional[int] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ["call_id", "cluster_id", "commit_version", "epoch", "events", "failed_condition", "failed_operation_number", "failed_token_conditions", "greeting", "has_more", "holder", "holder_count", "is_offered", "is_seen_version_stale", "is_session", "lease_times", "may_repeat_applied_write", "message", "needs_connection", "next_start_after", "omitted_value_bytes", "permit_count", "predecessor_cluster_ids", "read_replicas", "records", "request_delay_ms", "retry_after_ms", "root_count", "route_changes", "route_revision", "routes", "session_key", "session_proof", "session_token", "status", "stream_update", "ticket", "token", "traffic", "ttl_ms", "value", "version", "window", "windows"]
+    __slots__ = ["call_id", "cluster_id", "commit_version", "epoch", "events", "failed_condition", "failed_operation_number", "failed_token_conditions", "greeting", "has_more", "holder", "holder_count", "is_offered", "is_seen_version_stale", "is_session", "lease_times", "may_repeat_applied_write", "message", "needs_connection", "next_start_after", "next_start_token", "omitted_value_bytes", "permit_count", "predecessor_cluster_ids", "read_replicas", "records", "request_delay_ms", "retry_after_ms", "root_count", "route_changes", "route_revision", "routes", "session_key", "session_proof", "session_token", "status", "stream_update", "ticket", "token", "traffic", "ttl_ms", "value", "version", "window", "windows"]
     CALL_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_VERSION_FIELD_NUMBER: _ClassVar[int]
@@ -154,6 +158,7 @@ class Response(_message.Message):
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     NEEDS_CONNECTION_FIELD_NUMBER: _ClassVar[int]
     NEXT_START_AFTER_FIELD_NUMBER: _ClassVar[int]
+    NEXT_START_TOKEN_FIELD_NUMBER: _ClassVar[int]
     OMITTED_VALUE_BYTES_FIELD_NUMBER: _ClassVar[int]
     PERMIT_COUNT_FIELD_NUMBER: _ClassVar[int]
     PREDECESSOR_CLUSTER_IDS_FIELD_NUMBER: _ClassVar[int]
@@ -198,6 +203,7 @@ class Response(_message.Message):
     message: str
     needs_connection: bool
     next_start_after: bytes
+    next_start_token: int
     omitted_value_bytes: int
     permit_count: int
     predecessor_cluster_ids: _containers.RepeatedScalarFieldContainer[int]
@@ -222,7 +228,7 @@ class Response(_message.Message):
     version: int
     window: int
     windows: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, call_id: _Optional[int] = ..., status: _Optional[_Union[_protocol_pb2.Status, str]] = ..., epoch: _Optional[int] = ..., commit_version: _Optional[int] = ..., version: _Optional[int] = ..., value: _Optional[bytes] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., records: _Optional[_Iterable[_Union[_protocol_pb2.Record, _Mapping]]] = ..., has_more: bool = ..., events: _Optional[_Iterable[_Union[_protocol_pb2.Event, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[_route_pb2.Route, _Mapping]]] = ..., cluster_id: _Optional[int] = ..., root_count: _Optional[int] = ..., message: _Optional[str] = ..., failed_condition: _Optional[int] = ..., greeting: _Optional[_Union[_connection_pb2.Greeting, _Mapping]] = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., retry_after_ms: _Optional[int] = ..., stream_update: _Optional[_Union[_stream_pb2.StreamUpdate, _Mapping]] = ..., failed_token_conditions: _Optional[_Iterable[int]] = ..., lease_times: _Optional[_Union[_protocol_pb2.LeaseTimes, _Mapping]] = ..., next_start_after: _Optional[bytes] = ..., traffic: _Optional[_Union[_traffic_pb2.Traffic, _Mapping]] = ..., read_replicas: _Optional[int] = ..., route_changes: _Optional[_Union[_route_pb2.RouteChanges, _Mapping]] = ..., request_delay_ms: _Optional[int] = ..., route_revision: _Optional[int] = ..., is_seen_version_stale: bool = ..., failed_operation_number: _Optional[int] = ..., may_repeat_applied_write: bool = ..., window: _Optional[int] = ..., needs_connection: bool = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., permit_count: _Optional[int] = ..., holder_count: _Optional[int] = ..., is_session: bool = ..., is_offered: bool = ..., session_proof: _Optional[int] = ..., windows: _Optional[_Iterable[int]] = ..., omitted_value_bytes: _Optional[int] = ...) -> None: ...
+    def __init__(self, call_id: _Optional[int] = ..., status: _Optional[_Union[_protocol_pb2.Status, str]] = ..., epoch: _Optional[int] = ..., commit_version: _Optional[int] = ..., version: _Optional[int] = ..., value: _Optional[bytes] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., records: _Optional[_Iterable[_Union[_protocol_pb2.Record, _Mapping]]] = ..., has_more: bool = ..., events: _Optional[_Iterable[_Union[_protocol_pb2.Event, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[_route_pb2.Route, _Mapping]]] = ..., cluster_id: _Optional[int] = ..., root_count: _Optional[int] = ..., message: _Optional[str] = ..., failed_condition: _Optional[int] = ..., greeting: _Optional[_Union[_connection_pb2.Greeting, _Mapping]] = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., retry_after_ms: _Optional[int] = ..., stream_update: _Optional[_Union[_stream_pb2.StreamUpdate, _Mapping]] = ..., failed_token_conditions: _Optional[_Iterable[int]] = ..., lease_times: _Optional[_Union[_protocol_pb2.LeaseTimes, _Mapping]] = ..., next_start_after: _Optional[bytes] = ..., traffic: _Optional[_Union[_traffic_pb2.Traffic, _Mapping]] = ..., read_replicas: _Optional[int] = ..., route_changes: _Optional[_Union[_route_pb2.RouteChanges, _Mapping]] = ..., request_delay_ms: _Optional[int] = ..., route_revision: _Optional[int] = ..., is_seen_version_stale: bool = ..., failed_operation_number: _Optional[int] = ..., may_repeat_applied_write: bool = ..., window: _Optional[int] = ..., needs_connection: bool = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., permit_count: _Optional[int] = ..., holder_count: _Optional[int] = ..., is_session: bool = ..., is_offered: bool = ..., session_proof: _Optional[int] = ..., windows: _Optional[_Iterable[int]] = ..., omitted_value_bytes: _Optional[int] = ..., next_start_token: _Optional[int] = ...) -> None: ...
 
 class ListKind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []
