@@ -15,8 +15,8 @@ After the pause, both cases of the program's `select` can be ready, and they ret
 
 ## Fix
 
-**Open.** Proposed: Quote neither.
+The page quotes both. Both errors are right, so the program stays.
 
 ## Test
 
-`TestGettingStartedQuotesTheErrorOfAPausedHolder` is an expected failure.
+`TestGettingStartedQuotesTheErrorOfAPausedHolder`

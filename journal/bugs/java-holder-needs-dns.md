@@ -15,8 +15,8 @@ The static initializer of `LeaseOptions` calls `RuntimeMXBean.getName`, which re
 
 ## Fix
 
-**Open.** Proposed: Use `ProcessHandle` and the kernel's host name.
+The holder comes from `ProcessHandle` and `/proc/sys/kernel/hostname`. The JDK has no call that returns the name without a lookup, so other systems than Linux keep the old way.
 
 ## Test
 
-`KnownIssuesTest.defaultHolderNeedsNoLookupOfTheHostsName` is an expected failure.
+`LeaseTest.defaultHolderNeedsNoLookupOfTheHostsName`

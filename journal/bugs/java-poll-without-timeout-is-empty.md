@@ -15,8 +15,9 @@ Trigger: The timeout is `Duration.ZERO`.
 
 ## Fix
 
-**Open.** Proposed: Complete the future at once if a page is ready.
+At its timeout, `poll` takes the buffered pages, or the watch's failure, itself.
+Completing the future inside `next` would be shorter, but a chain of `thenAccept` calls could then recurse for as long as pages arrive.
 
 ## Test
 
-`KnownIssuesTest.pollWithoutATimeoutReturnsBufferedEvents` is an expected failure.
+`KeyOperationsTest.pollWithoutATimeoutReturnsBufferedEventsOnce`

@@ -1,4 +1,4 @@
-# The Go client's read locks on one key take quadratic time
+# A client's read locks on one key take quadratic time
 
 ## Found by
 
@@ -17,7 +17,8 @@ Each renewal's answer makes `leaseIndex.observeState` visit every handle of its 
 
 The index keeps the shared handles of a key in a map by token. The state of a key says nothing about them, so an answer visits only the exclusive ones.
 Only the absence of the key visits them all, and then ends them.
+Python and Java scanned a key's handles at each acquisition, read or release. They now group them in the same way.
 
 ## Test
 
-`TestRenewalOfAReadLockVisitsNoOtherReader`
+`TestRenewalOfAReadLockVisitsNoOtherReader`, `test_read_locks_of_one_key_take_linear_time` and `LeaseTest.manyReadLocksOfOneKeyEndInLinearTime`

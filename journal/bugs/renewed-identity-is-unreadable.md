@@ -15,8 +15,8 @@ Trigger: Root moves the new files as in [security.md](../../docs/operations/secu
 
 ## Fix
 
-**Open.** Proposed: Use `install` on that page, also for the authority's replacement.
+The page uses `install -o epochkv`, as the deployment does, also for the authority's replacement.
 
 ## Test
 
-`TestRenewalOfACertificateInTheManualKeepsTheOwnerOfTheKey` is an expected failure. It only reads the commands.
+`TestRenewalOfACertificateInTheManualKeepsTheOwnerOfTheKey`. It only reads the commands.

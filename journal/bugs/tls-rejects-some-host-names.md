@@ -15,8 +15,9 @@ Python sends the dot in its server name, which the node rejects. Java selects th
 
 ## Fix
 
-**Open.** Proposed: Remove the dot in `TLSLayer`, and compare the name in `Credentials.verifyServer`.
+Python removes the dot in `TLSLayer`. Java compares a name with an underscore itself, after the handshake and before any request.
+The JDK still checks all other names and IP addresses.
 
 ## Test
 
-`test_host_name_with_a_final_dot_works_with_tls`, `KnownIssuesTest.hostNameMayHaveAnUnderscore` are expected failures.
+`test_host_name_with_a_final_dot_works_with_tls`, `TransportTest.hostNameMayHaveAnUnderscore` and `TransportTest.certificateMustNameTheDialedHost`

@@ -135,3 +135,23 @@ def test_client_rejects_another_event_loop(cluster, key):
         with pytest.raises(epochkv.ClosedError, match="event loop"):
             asyncio.run(client.get(key))
         runner.run(client.close())
+
+
+@run_on_loop
+async def test_read_locks_of_one_key_take_linear_time(cluster, key, monkeypatch):
+    lock_count, token_reads = 300, []
+
+    def get_token(lease):
+        token_reads.append(None)
+        return vars(lease)["token"]
+
+    token_property = property(get_token, lambda lease, token: vars(lease).update(token=token))
+    monkeypatch.setattr(aio.Lease, "token", token_property, raising=False)
+    async with aio.Client(cluster.native_endpoints) as client:
+        leases = [await client.acquire_lease(key, shared=True, ttl=3600) for _ in range(lock_count)]
+        for lease in leases:
+            await client.get(key)
+            assert lease.is_held()
+            await lease.release()
+        assert await client.get(key) is None
+    assert len(token_reads) < 30 * lock_count

@@ -12,7 +12,7 @@ import time
 import pytest
 
 import epochkv
-from cluster import TIMEOUT_SECONDS, start_cluster, start_process
+from cluster import TIMEOUT_SECONDS, start_process
 from epochkv import Transaction
 from epochkv._blocking.threads import get_loop_thread
 from epochkv.api import protocol_pb2 as protocol
@@ -196,18 +196,3 @@ def test_child_that_is_forked_during_a_first_call_can_call(cluster):
     if status == -signal.SIGALRM:
         raise KnownIssueError(f"the child's call has not ended after {SYMPTOM_SECONDS} s, expected a result")
     assert status == 0
-
-
-@expected_failure()
-def test_host_name_with_a_final_dot_works_with_tls(tmp_path, monkeypatch):
-    get_addresses = socket.getaddrinfo
-    with start_cluster(tmp_path, "--tls") as cluster:
-        monkeypatch.setattr(socket, "getaddrinfo", lambda _, port, **flags: get_addresses("127.0.0.1", port, **flags))
-        tls, address = epochkv.load_tls(tmp_path / "data/tls/admin"), cluster.endpoints[0]
-        with epochkv.Client(address.replace("127.0.0.1", "localhost"), tls=tls) as client:
-            client.get("a")
-        with epochkv.Client(address.replace("127.0.0.1", "localhost."), tls=tls, timeout=SYMPTOM_SECONDS) as client:
-            try:
-                client.get("a")
-            except epochkv.UnavailableError as error:
-                raise KnownIssueError(f"the call has failed with {error!r}, expected a result") from None

@@ -102,3 +102,11 @@ def test_server_must_be_a_member(roles):
     epochkv._tls.check_server_role({"subjectAltName": [("URI", "epochkv://example.com/member")]})
     with pytest.raises(ssl.SSLCertVerificationError):
         epochkv._tls.check_server_role({"subjectAltName": [("URI", role) for role in roles]})
+
+
+def test_host_name_with_a_final_dot_works_with_tls(tls_cluster, tls_directory, monkeypatch):
+    get_addresses = socket.getaddrinfo
+    monkeypatch.setattr(socket, "getaddrinfo", lambda _, port, **flags: get_addresses("127.0.0.1", port, **flags))
+    address = tls_cluster.endpoints[0].replace("127.0.0.1", "localhost.")
+    with epochkv.Client(address, tls=epochkv.load_tls(tls_directory / "data/tls/admin")) as client:
+        assert client.get("absent") is None

@@ -13,7 +13,8 @@ class TLSLayer:
     def __init__(self, context: ssl.SSLContext, host: str) -> None:
         self.is_established = False
         self._input, self._output = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._session = context.wrap_bio(self._input, self._output, server_hostname=host)
+        # A server name has no final dot, according to RFC 6066.
+        self._session = context.wrap_bio(self._input, self._output, server_hostname=host.removesuffix("."))
 
     def decrypt(self, records: bytes) -> bytes:
         """Advances the handshake, and returns the plaintext of the complete records."""

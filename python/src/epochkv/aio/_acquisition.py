@@ -154,6 +154,5 @@ class Acquisition:
         lease = (Session if request.is_session or grant.is_session else Lease)(
             caller, request, grant, send_time, session
         )
-        newest_token = max(other.token for other in caller.handles.leases.get(request.key, [lease]))
-        caller.handles.observe_state(request.key, newest_token, newest_token)
+        caller.handles.observe_grant(lease)
         return lease

@@ -14,13 +14,20 @@ if TYPE_CHECKING:
     from ._lease import Lease
 
 _SUSPEND_CHECK_SECONDS = 0.05
+_EXCLUSIVE_GROUP_ID = 0
+
+
+def _get_group_id(lease: "Lease") -> int:
+    """A key can have any number of shared handles, so each token has its own group."""
+    return lease.token if lease._is_shared else _EXCLUSIVE_GROUP_ID
 
 
 class Handles:
     """A token is the version at which its lease began. So a later state without it shows the end of the lease."""
 
     def __init__(self, engine: Engine) -> None:
-        self.leases: dict[bytes, dict[Lease, None]] = {}
+        # The handles of each key, in groups by _get_group_id.
+        self.leases: dict[bytes, dict[int, list[Lease]]] = {}
         # Renewal times are rounded to a grid with this offset, so that the clients of a fleet are out of phase.
         self.phase = random.random()
         self._engine = engine
@@ -30,7 +37,7 @@ class Handles:
         engine.on_succession = self.end_all
 
     def add_lease(self, lease: "Lease") -> None:
-        self.leases.setdefault(lease._key, {})[lease] = None
+        self.leases.setdefault(lease._key, {}).setdefault(_get_group_id(lease), []).append(lease)
         if self._suspend_check is None or self._suspend_check.done():
             self._suspend_check = self._engine.router.start_task(
                 self._detect_suspends(read_boot_time() - time.monotonic())
@@ -38,8 +45,11 @@ class Handles:
 
     def remove_lease(self, lease: "Lease") -> None:
         self._stop_timer(lease)
-        del self.leases[lease._key][lease]
-        if not self.leases[lease._key]:
+        groups, group_id = self.leases[lease._key], _get_group_id(lease)
+        groups[group_id].remove(lease)
+        if not groups[group_id]:
+            del groups[group_id]
+        if not groups:
             del self.leases[lease._key]
 
     def set_timer(self, lease: "Lease", boot_time: float) -> None:
@@ -51,24 +61,31 @@ class Handles:
         self._timers[boot_time][1][lease], lease._timer_time = None, boot_time
 
     def list_leases(self, prefix: bytes = b"") -> list["Lease"]:
-        return [lease for key, leases in self.leases.items() if key.startswith(prefix) for lease in leases]
+        return [lease for key in self.leases if key.startswith(prefix) for lease in self._list_handles(key)]
 
     def end_all(self, reason: str) -> None:
         for lease in self.list_leases():
             lease._end(reason)
 
     def end_token(self, key: bytes, token: int, reason: str) -> None:
-        for lease in [lease for lease in self.leases.get(key, ()) if lease.token == token]:
-            lease._end(reason)
+        for lease in self._copy_group(key, _EXCLUSIVE_GROUP_ID) + self._copy_group(key, token):
+            if lease.token == token:
+                lease._end(reason)
+
+    def observe_grant(self, lease: "Lease") -> None:
+        """Ends each exclusive handle of the key that a later grant has replaced, which can be lease itself."""
+        others = [] if lease._is_shared else self._list_handles(lease._key)
+        newest_token = max(other.token for other in (lease, *others))
+        self.observe_state(lease._key, newest_token, newest_token)
 
     def observe_state(self, key: bytes, version: int, token: int) -> None:
         """Takes the token that key had at version, or 0. It shows nothing about the holders of a shared key."""
-        for lease in tuple(self.leases.get(key, ())):
-            if token != lease.token < version and not lease._is_shared:
+        for lease in self._copy_group(key, _EXCLUSIVE_GROUP_ID):
+            if token != lease.token < version:
                 lease._end(f"the lease had ended by version {version}")
 
     def observe_absence(self, key: bytes, version: int) -> None:
-        for lease in [lease for lease in self.leases.get(key, ()) if lease.token < version]:
+        for lease in [lease for lease in self._list_handles(key) if lease.token < version]:
             lease._end(f"the key was absent at version {version}")
 
     def observe_events(self, events: Iterable[protocol.Event]) -> None:
@@ -77,6 +94,12 @@ class Handles:
             if event.type in (protocol.EVENT_TYPE_RELEASE, protocol.EVENT_TYPE_EXPIRE):
                 self.end_token(record.key, record.token, f"the lease has ended at version {record.version}")
             self.observe_state(record.key, record.version, record.token)
+
+    def _copy_group(self, key: bytes, group_id: int) -> list["Lease"]:
+        return list(self.leases.get(key, {}).get(group_id, ()))
+
+    def _list_handles(self, key: bytes) -> list["Lease"]:
+        return [lease for group in self.leases.get(key, {}).values() for lease in group]
 
     def _stop_timer(self, lease: "Lease") -> None:
         if shared := self._timers.get(lease._timer_time):

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -17,6 +18,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -33,12 +35,17 @@ final class Credentials {
     private static final System.Logger LOGGER = System.getLogger(Credentials.class.getName());
     /** The UTF-8 encoding of U+FEFF, decoded as ISO 8859-1. */
     private static final String BYTE_ORDER_MARK = "\357\273\277";
+    private static final int DNS_NAME_TYPE = 2;
     private static final Pattern KEY_BLOCK = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
     private static final Pattern MEMBER_URI = Pattern.compile("epochkv:(//[^/]*/)?member");
 
     private final Path directory;
     private List<String> lastFiles;
     private Material material;
+
+    /** A connection whose server is verified, with that server's certificates. */
+    record Handshake(TlsStream stream, X509Certificate[] chain) {
+    }
 
     private record Material(SSLContext context, X509TrustManager trustManager, String name) {
     }
@@ -53,12 +60,23 @@ final class Credentials {
         }
     }
 
-    /** Returns an engine with the files' current content, which requires that the server's certificate names host. */
-    SSLEngine createEngine(String host, int port) {
+    /** Performs a handshake on socket with the files' current content, and requires that the server's certificate names host. */
+    Handshake performHandshake(SocketChannel socket, String host, int port) throws IOException, CertificateException {
+        boolean isNameCheckedByJdk = !host.contains("_"); // The JDK rejects such a name without a comparison.
+        TlsStream stream = new TlsStream(socket, createEngine(host, port, isNameCheckedByJdk));
+        X509Certificate[] chain = stream.performHandshake();
+        if (!isNameCheckedByJdk) {
+            checkDnsName(chain[0], host);
+        }
+        verifyServer(chain);
+        return new Handshake(stream, chain);
+    }
+
+    private SSLEngine createEngine(String host, int port, boolean checksName) {
         SSLEngine engine = loadMaterial().context.createSSLEngine(host, port);
         SSLParameters parameters = engine.getSSLParameters();
         parameters.setProtocols(new String[] {"TLSv1.3"});
-        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        parameters.setEndpointIdentificationAlgorithm(checksName ? "HTTPS" : null);
         engine.setUseClientMode(true);
         engine.setSSLParameters(parameters);
         return engine;
@@ -70,8 +88,23 @@ final class Credentials {
         checkMemberRole(chain[0]);
     }
 
+    private static Collection<List<?>> listAlternativeNames(X509Certificate certificate) throws CertificateException {
+        return Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of());
+    }
+
+    /** Requires that certificate has the DNS name host, or a wildcard for its first label. */
+    static void checkDnsName(X509Certificate certificate, String host) throws CertificateException {
+        String expected = host.replaceFirst("\\.$", "");
+        String wildcard = expected.replaceFirst("^[^.]+\\.", "*.");
+        List<String> names = listAlternativeNames(certificate).stream()
+                .filter(name -> name.get(0).equals(DNS_NAME_TYPE)).map(name -> name.get(1).toString()).toList();
+        if (names.stream().noneMatch(name -> name.equalsIgnoreCase(expected) || name.equalsIgnoreCase(wildcard))) {
+            throw new CertificateException("the server's certificate has the DNS names " + names + ", expected " + host);
+        }
+    }
+
     static void checkMemberRole(X509Certificate certificate) throws CertificateException {
-        List<String> rights = Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of()).stream()
+        List<String> rights = listAlternativeNames(certificate).stream()
                 .map(name -> name.get(1).toString()).filter(name -> name.startsWith("epochkv:")).toList();
         if (rights.size() != 1 || !MEMBER_URI.matcher(rights.get(0)).matches()) {
             throw new CertificateException("the server's certificate has the rights " + rights + ", expected [epochkv:member]");

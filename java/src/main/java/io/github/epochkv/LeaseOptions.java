@@ -2,7 +2,10 @@ package io.github.epochkv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 
@@ -12,8 +15,7 @@ public final class LeaseOptions {
     private static final Duration MAX_TTL = Duration.ofDays(7);
     private static final int MAX_HOLDER_BYTES = 1024;
     private static final long SHARED_PERMIT_COUNT = 0xffffffffL;
-    private static final LeaseOptions DEFAULTS = new LeaseOptions(ManagementFactory.getRuntimeMXBean().getName(),
-            20 * Clock.SECOND, Entry.NO_BYTES, null, 0, 0);
+    private static final LeaseOptions DEFAULTS = new LeaseOptions(readDefaultHolder(), 20 * Clock.SECOND, Entry.NO_BYTES, null, 0, 0);
 
     final String holder;
     final long ttl;
@@ -30,6 +32,14 @@ public final class LeaseOptions {
         this.session = session;
         this.permitCount = permitCount;
         this.maxWait = maxWait;
+    }
+
+    private static String readDefaultHolder() {
+        try {
+            return ProcessHandle.current().pid() + "@" + Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).get(0);
+        } catch (IOException e) {
+            return ManagementFactory.getRuntimeMXBean().getName(); // Outside Linux. It resolves the host's name.
+        }
     }
 
     /** Returns the options of an exclusive lease with a TTL of 20 seconds, an empty value, and the holder {@code pid@hostname}. */

@@ -11,9 +11,11 @@ import java.util.function.Consumer;
 final class LeaseTable {
     private static final int RENEWAL_GROUP_SIZE = 64;
     private static final long RELEASE_RETRY_DELAY = 512 * Clock.MILLISECOND;
+    private static final long EXCLUSIVE_GROUP_ID = 0;
 
     private final Engine engine;
-    private final Map<String, List<Lease>> leasesByKey = new HashMap<>();
+    /** The handles of each key, in groups by {@link #getGroupId}. */
+    private final Map<String, Map<Long, List<Lease>>> leasesByKey = new HashMap<>();
     private final long phase = ThreadLocalRandom.current().nextLong(Clock.NEVER / 2);
 
     LeaseTable(Engine engine) {
@@ -21,15 +23,19 @@ final class LeaseTable {
     }
 
     void add(Lease lease) {
-        leasesByKey.computeIfAbsent(lease.getKey(), key -> new ArrayList<>(1)).add(lease);
+        leasesByKey.computeIfAbsent(lease.getKey(), key -> new HashMap<>(2)).computeIfAbsent(getGroupId(lease), id -> new ArrayList<>(1)).add(lease);
     }
 
     void remove(Lease lease) {
-        leasesByKey.computeIfPresent(lease.getKey(), (key, leases) -> leases.remove(lease) && leases.isEmpty() ? null : leases);
+        leasesByKey.computeIfPresent(lease.getKey(), (key, groups) -> {
+            groups.computeIfPresent(getGroupId(lease), (id, leases) -> leases.remove(lease) && leases.isEmpty() ? null : leases);
+            return groups.isEmpty() ? null : groups;
+        });
     }
 
     void endAll(EpochKvException cause) {
-        leasesByKey.values().stream().flatMap(List::stream).toList().forEach(lease -> lease.end(cause));
+        leasesByKey.values().stream().flatMap(groups -> groups.values().stream()).flatMap(List::stream)
+                .toList().forEach(lease -> lease.end(cause));
     }
 
     /** Rounds latestTime down, by less than half of period, to a time at which other renewals can share a packet. */
@@ -101,8 +107,19 @@ final class LeaseTable {
         }
     }
 
+    /** A key can have any number of shared handles, so each token has its own group. */
+    private static long getGroupId(Lease lease) {
+        return lease.isShared() ? lease.getToken() : EXCLUSIVE_GROUP_ID;
+    }
+
+    private List<Lease> getGroup(String key, long groupId) {
+        return leasesByKey.getOrDefault(key, Map.of()).getOrDefault(groupId, List.of());
+    }
+
     private void endHandle(Request request, String key, long token, ErrorCode code) {
-        for (Lease lease : List.copyOf(leasesByKey.getOrDefault(key, List.of()))) {
+        List<Lease> candidates = new ArrayList<>(getGroup(key, EXCLUSIVE_GROUP_ID));
+        candidates.addAll(getGroup(key, token));
+        for (Lease lease : candidates) {
             if (lease.getToken() == token && (request.clusterId == 0 || request.clusterId == lease.clusterId)) {
                 lease.end(lease.createError(code));
             }
@@ -111,9 +128,8 @@ final class LeaseTable {
 
     /** Ends the exclusive handles that began before version and lack token, which key had at version. */
     private void observeState(String key, long version, long token) {
-        List<Lease> leases = leasesByKey.getOrDefault(key, List.of());
-        for (Lease lease : leases) {
-            if (lease.getToken() < version && lease.getToken() != token && !lease.isShared()) {
+        for (Lease lease : getGroup(key, EXCLUSIVE_GROUP_ID)) {
+            if (lease.getToken() < version && lease.getToken() != token) {
                 lease.end(lease.createError(ErrorCode.LEASE_LOST));
                 observeState(key, version, token); // The list has changed.
                 return;

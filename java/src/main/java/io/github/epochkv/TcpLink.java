@@ -98,10 +98,8 @@ final class TcpLink extends Link {
             if (pool.credentials == null) {
                 next = () -> sendHello(null, null);
             } else {
-                TlsStream stream = new TlsStream(dialed, pool.credentials.createEngine(getHost(), target.getPort()));
-                X509Certificate[] chain = stream.performHandshake();
-                pool.credentials.verifyServer(chain);
-                next = () -> sendHello(stream, chain);
+                Credentials.Handshake handshake = pool.credentials.performHandshake(dialed, getHost(), target.getPort());
+                next = () -> sendHello(handshake.stream(), handshake.chain());
             }
         } catch (IOException | CertificateException | IllegalArgumentException | InterruptedException e) {
             next = () -> failWith(e);

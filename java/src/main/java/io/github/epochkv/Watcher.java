@@ -78,7 +78,7 @@ public final class Watcher implements AutoCloseable {
         try {
             future.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
         } catch (TimeoutException | ExecutionException e) {
-            future.complete(List.of());
+            completeFromBuffer(future);
         } catch (InterruptedException e) {
             if (future.cancel(false)) {
                 throw e;
@@ -146,15 +146,41 @@ public final class Watcher implements AutoCloseable {
         return isDelivered ? offeredSources : List.of();
     }
 
+    /** Sets offeredEvents and offeredSources, and reports whether there are any. */
+    private boolean collectReadyEvents() {
+        if (readySources.isEmpty() || failure != null && failure.getCode() == ErrorCode.CLOSED) {
+            return false;
+        }
+        offeredSources = List.copyOf(readySources);
+        offeredEvents = new ArrayList<>();
+        offeredSources.forEach(source -> offeredEvents.addAll(source.page.events));
+        return true;
+    }
+
+    /** Completes the future of a poll whose timeout may have passed before the event loop has offered it anything. */
+    private void completeFromBuffer(CompletableFuture<List<Event>> future) {
+        List<Event> events;
+        EpochKvException cause;
+        synchronized (reader) {
+            if (future.isDone()) {
+                return;
+            }
+            events = !offeredSources.isEmpty() || collectReadyEvents() ? offeredEvents : List.of();
+            cause = failure;
+        }
+        if (events.isEmpty() && cause != null) {
+            future.completeExceptionally(cause);
+        } else {
+            future.complete(events);
+        }
+    }
+
     private void offerEvents() {
         synchronized (reader) {
             if (pending == null || pending.isDone() || !offeredSources.isEmpty()) {
                 return;
             }
-            if (!readySources.isEmpty() && (failure == null || failure.getCode() != ErrorCode.CLOSED)) {
-                offeredSources = List.copyOf(readySources);
-                offeredEvents = new ArrayList<>();
-                offeredSources.forEach(source -> offeredEvents.addAll(source.page.events));
+            if (collectReadyEvents()) {
                 pending.succeed(offeredEvents);
             } else if (failure != null) {
                 pending.fail(failure);

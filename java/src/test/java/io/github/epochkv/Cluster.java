@@ -95,6 +95,18 @@ final class Cluster {
         return CompletableFuture.supplyAsync(function, client.engine.loop::execute).join();
     }
 
+    /** Returns the output of program in a JVM whose resolver knows only localhost, at an address without a node. */
+    static String runWithOwnHostsFile(Class<?> program, Path directory, String... arguments) throws IOException, InterruptedException {
+        Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 localhost\n");
+        List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-Djdk.net.hosts.file=" + hostsFile, "-cp", System.getProperty("java.class.path"), program.getName()));
+        command.addAll(List.of(arguments));
+        Process child = new ProcessBuilder(command).redirectError(directory.resolve("errors").toFile()).start();
+        String output = new String(child.getInputStream().readAllBytes(), UTF_8).strip();
+        assertEquals(0, child.waitFor(), Files.readString(directory.resolve("errors")));
+        return output;
+    }
+
     private static String runProcess(List<String> command) throws IOException, InterruptedException {
         Process child = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(child.getInputStream().readAllBytes(), UTF_8);

@@ -129,6 +129,24 @@ class KeyOperationsTest extends ClusterTestBase {
     }
 
     @Test
+    void pollWithoutATimeoutReturnsBufferedEventsOnce() throws Exception {
+        try (Watcher watcher = client.watch(key, WatchOptions.defaults()).join()) {
+            client.put(key, "x").join();
+            List<Event> events = new ArrayList<>();
+            Cluster.waitUntil(() -> {
+                CompletableFuture<Void> pollEnd = new CompletableFuture<>();
+                client.engine.loop.execute(pollEnd::join); // The loop would otherwise complete the poll now and then.
+                events.addAll(watcher.poll(Duration.ZERO));
+                pollEnd.complete(null);
+                return !events.isEmpty();
+            });
+            client.put(key, "y").join();
+            events.addAll(watcher.next().join());
+            assertEquals(List.of("x", "y"), events.stream().map(event -> event.entry().getText()).toList());
+        }
+    }
+
+    @Test
     void watchThatFallsBehindTheHistoryEnds() {
         try (Watcher watcher = client.watch(key, WatchOptions.defaults()).join()) {
             IntStream.range(0, 100).forEach(index -> otherClient.put(key, new byte[1 << 20]).join());

@@ -3,15 +3,9 @@ package io.github.epochkv;
 import static io.github.epochkv.Cluster.assertFails;
 import static io.github.epochkv.Cluster.callOnLoop;
 import static io.github.epochkv.Cluster.waitUntil;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,44 +34,11 @@ class KnownIssuesTest extends ClusterTestBase {
     }
 
     @Test
-    void pollWithoutATimeoutReturnsBufferedEvents() throws Exception {
-        CompletableFuture<Void> pollEnd = new CompletableFuture<>();
-        try (Watcher watcher = client.watch(key, WatchOptions.defaults()).join()) {
-            client.put(key, "x").join();
-            Thread.sleep(1000); // The event arrives meanwhile.
-            client.engine.loop.execute(pollEnd::join); // The loop would otherwise win the race now and then.
-            boolean isEmpty = watcher.poll(Duration.ZERO).isEmpty();
-            pollEnd.complete(null);
-            assertTrue(!isEmpty || watcher.next().join().size() == 1);
-            KnownIssue.expectSymptom(isEmpty, "poll has returned no event, expected the buffered one");
-        }
-    }
-
-    @Test
-    void hostNameMayHaveAnUnderscore() throws Exception {
-        int port = Integer.parseInt(cluster.endpoints.substring(cluster.endpoints.lastIndexOf(':') + 1));
-        try (SocketChannel socket = SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))) {
-            TlsStream stream = new TlsStream(socket, new Credentials(cluster.adminDirectory).createEngine("stack_node1", port));
-            String message = assertThrows(SSLHandshakeException.class, stream::performHandshake).getMessage();
-            KnownIssue.expectSymptom(message.contains("Illegal given domain name"), message + ", expected a comparison with the certificate");
-        }
-    }
-
-    @Test
     void clientFollowsANameToItsNewAddress() throws Exception {
         String port = cluster.endpoints.substring(cluster.endpoints.lastIndexOf(':') + 1);
-        String output = runWithOwnHostsFile("move", "localhost:" + port, cluster.adminDirectory.toString());
+        String output = Cluster.runWithOwnHostsFile(ResolverProgram.class, directory, "localhost:" + port, cluster.adminDirectory.toString());
         assertTrue(List.of("OK", "UNAVAILABLE").contains(output), output);
         KnownIssue.expectSymptom(!output.equals("OK"), "a read has failed " + SYMPTOM_TIMEOUT + " after the name had its new address");
-    }
-
-    @Test
-    void defaultHolderNeedsNoLookupOfTheHostsName() throws Exception {
-        String holder = runWithOwnHostsFile("holder");
-        String hostName = new ProcessBuilder("uname", "-n").start().inputReader(UTF_8).readLine();
-        if (!hostName.equals("localhost")) {
-            KnownIssue.expectSymptom(holder.endsWith("@localhost"), "the holder is " + holder + ", expected the host " + hostName);
-        }
     }
 
     @Test
@@ -105,29 +65,13 @@ class KnownIssuesTest extends ClusterTestBase {
         }
     }
 
-    /** Returns the output of {@link ResolverProgram} in a JVM whose resolver knows only localhost, at an address without a node. */
-    private String runWithOwnHostsFile(String... arguments) throws IOException, InterruptedException {
-        Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 localhost\n");
-        List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin/java").toString(),
-                "-Djdk.net.hosts.file=" + hostsFile, "-cp", System.getProperty("java.class.path"), ResolverProgram.class.getName()));
-        command.addAll(List.of(arguments));
-        Process child = new ProcessBuilder(command).redirectError(directory.resolve("errors").toFile()).start();
-        String output = new String(child.getInputStream().readAllBytes(), UTF_8).strip();
-        assertEquals(0, child.waitFor(), Files.readString(directory.resolve("errors")));
-        return output;
-    }
-
-    /** Prints the default holder, or the result of a read after localhost has moved to the cluster's address. */
+    /** Prints the result of a read after localhost has moved to the cluster's address. */
     static final class ResolverProgram {
         private ResolverProgram() {
         }
 
         public static void main(String[] arguments) throws IOException {
-            if (arguments[0].equals("holder")) {
-                System.out.println(LeaseOptions.defaults().holder);
-                return;
-            }
-            try (Client client = Client.builder(arguments[1]).tlsDirectory(Path.of(arguments[2])).build()) {
+            try (Client client = Client.builder(arguments[0]).tlsDirectory(Path.of(arguments[1])).build()) {
                 // Each attempt is short, and only a refusal shows that the client has resolved the name.
                 String failure = "";
                 while (!failure.contains("refused")) {

@@ -2,11 +2,15 @@ package io.github.epochkv;
 
 import static io.github.epochkv.Cluster.assertFails;
 import static io.github.epochkv.Cluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LeaseTest extends ClusterTestBase {
     /** No renewal or expiry happens during a test. */
@@ -191,6 +197,46 @@ class LeaseTest extends ClusterTestBase {
         change = observer.waitForChange(change.join());
         leadership.close();
         assertTrue(change.join().isEmpty());
+    }
+
+    @Test
+    void defaultHolderNeedsNoLookupOfTheHostsName(@TempDir Path directory) throws Exception {
+        String holder = Cluster.runWithOwnHostsFile(HolderProgram.class, directory);
+        String hostName = new ProcessBuilder("uname", "-n").start().inputReader(UTF_8).readLine();
+        assertEquals(hostName, holder.replaceFirst("^[0-9]+@", ""));
+    }
+
+    /** Prints the default holder. */
+    static final class HolderProgram {
+        private HolderProgram() {
+        }
+
+        public static void main(String[] arguments) {
+            System.out.println(LeaseOptions.defaults().holder);
+        }
+    }
+
+    /** With one list for the key, this takes minutes of CPU time instead of a second. */
+    @Test
+    void manyReadLocksOfOneKeyEndInLinearTime() {
+        Call confirmation = new Call(new Request(Operation.LEASE_ACQUIRE, key), Clock.NEVER, ended -> { });
+        confirmation.response = new Response();
+        List<Lease> leases = Cluster.callOnLoop(client, () -> {
+            confirmation.firstAttemptAt = client.engine.loop.now;
+            return LongStream.rangeClosed(1, 200_000).mapToObj(token -> new Lease(client, key, token, LONG_TTL.asShared(), confirmation)).toList();
+        });
+        long endedCount = Cluster.callOnLoop(client, () -> {
+            ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+            long deadline = threads.getCurrentThreadCpuTime() + 10 * Clock.SECOND;
+            return leases.stream().takeWhile(lease -> threads.getCurrentThreadCpuTime() < deadline).filter(lease -> {
+                Request release = new Request(Operation.LEASE_RELEASE, key);
+                release.token = lease.getToken();
+                boolean wasValid = lease.isValid();
+                client.engine.leases.observeStart(release);
+                return wasValid && !lease.isValid();
+            }).count();
+        });
+        assertEquals(leases.size(), endedCount);
     }
 
     @Test

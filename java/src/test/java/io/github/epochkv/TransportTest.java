@@ -162,12 +162,26 @@ class TransportTest extends ClusterTestBase {
     }
 
     @Test
-    void certificateMustNameTheDialedHost() throws IOException {
-        int port = Integer.parseInt(cluster.endpoints.substring(cluster.endpoints.lastIndexOf(':') + 1));
-        try (SocketChannel socket = SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))) {
-            TlsStream stream = new TlsStream(socket, new Credentials(cluster.adminDirectory).createEngine("192.0.2.1", port));
-            String message = assertThrows(SSLHandshakeException.class, stream::performHandshake).getMessage();
-            assertTrue(message.contains("192.0.2.1"), message);
+    void certificateMustNameTheDialedHost() {
+        String message = assertThrows(SSLHandshakeException.class, () -> performHandshakeAs("192.0.2.1")).getMessage();
+        assertTrue(message.contains("192.0.2.1"), message);
+        message = assertThrows(CertificateException.class, () -> performHandshakeAs("stack_node1")).getMessage();
+        assertTrue(message.endsWith("expected stack_node1"), message);
+    }
+
+    @Test
+    void hostNameMayHaveAnUnderscore() throws Exception {
+        Path identity = directory.resolve("member");
+        cluster.runCommand("certs", "issue", identity.toString(), "--role", "member", "--ca-dir", cluster.authorityDirectory.toString(),
+                "--hosts", "stack_node1,*.my_stack.test");
+        try (InputStream file = Files.newInputStream(identity.resolve("tls.crt"))) {
+            X509Certificate certificate = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(file);
+            for (String host : List.of("stack_node1", "STACK_node1.", "node.my_stack.test")) {
+                Credentials.checkDnsName(certificate, host);
+            }
+            for (String host : List.of("stack_node2", "stack_node1.test", "my_stack.test", "a.b.my_stack.test")) {
+                assertThrows(CertificateException.class, () -> Credentials.checkDnsName(certificate, host));
+            }
         }
     }
 
@@ -197,6 +211,13 @@ class TransportTest extends ClusterTestBase {
             waitUntil(() -> countPeers(worker, Peer::isClosed) == 3);
             assertFalse(callOnLoop(worker, worker.engine.pool.tickets::isValid));
             assertFails(ErrorCode.PERMISSION_DENIED, worker.get(key));
+        }
+    }
+
+    private void performHandshakeAs(String host) throws IOException, CertificateException {
+        int port = Integer.parseInt(cluster.endpoints.substring(cluster.endpoints.lastIndexOf(':') + 1));
+        try (SocketChannel socket = SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))) {
+            new Credentials(cluster.adminDirectory).performHandshake(socket, host, port);
         }
     }
 

@@ -1,4 +1,4 @@
-package xfail_test
+package cli_test
 
 import (
 	"os"
@@ -7,11 +7,10 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/internal/clientcore"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
-func readPage(t *testing.T, name string) string {
-	page, err := os.ReadFile("../../../docs/" + name)
+func readManualPage(t *testing.T, name string) string {
+	page, err := os.ReadFile("../../docs/" + name)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -20,20 +19,18 @@ func readPage(t *testing.T, name string) string {
 
 // It reads the commands, because running them needs root and a second user.
 func TestRenewalOfACertificateInTheManualKeepsTheOwnerOfTheKey(t *testing.T) {
-	issue := xfail.Mark(t)
-	commands := regexp.MustCompile("(?s)epochkv certs issue n1\\.new .*?```").FindString(readPage(t, "operations/security.md"))
+	commands := regexp.MustCompile("(?s)epochkv certs issue n1\\.new .*?```").FindString(readManualPage(t, "operations/security.md"))
 	if commands == "" {
 		t.Fatal("security.md has no renewal of n1")
 	}
 	if !strings.Contains(commands, "-o epochkv") && !strings.Contains(commands, "chown") {
-		issue.Errorf("the commands %q leave tls.key to root, expected the user epochkv as in deployment.md", commands)
+		t.Errorf("the commands %q leave tls.key to root, expected the user epochkv as in deployment.md", commands)
 	}
 }
 
 func TestGettingStartedQuotesTheErrorOfAPausedHolder(t *testing.T) {
-	issue := xfail.Mark(t)
-	page := readPage(t, "guide/getting-started.md")
+	page := readManualPage(t, "guide/getting-started.md")
 	if unconfirmed := clientcore.ErrLeaseUnconfirmed.Error(); strings.Contains(page, "prints `lease lost`") && !strings.Contains(page, unconfirmed) {
-		issue.Errorf("the page quotes only `lease lost`, although lease.Err() is %q after a pause", unconfirmed)
+		t.Errorf("the page quotes only `lease lost`, although lease.Err() is %q after a pause", unconfirmed)
 	}
 }
