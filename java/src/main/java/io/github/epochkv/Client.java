@@ -309,7 +309,8 @@ public final class Client implements AutoCloseable {
         for (Session session : request.sessions) {
             EpochKvException cause = session.lease.findEndCause();
             if (cause != null) {
-                promise.fail(new EpochKvException(ErrorCode.LEASE_LOST, "the session \"" + session.getKey() + "\" has ended", cause));
+                promise.obtrudeException(
+                        new EpochKvException(ErrorCode.LEASE_LOST, "the session \"" + session.getKey() + "\" has ended", cause));
                 return false;
             }
         }

@@ -30,7 +30,7 @@ class Promise<T> extends CompletableFuture<T> {
         });
     }
 
-    /** The failure that an abort causes must not overtake the program's own completion. */
+    /** The failure that an abort causes must not overtake the program's own completion. Only the event loop may call it. */
     void fail(EpochKvException error) {
         if (!isAborted) {
             engine.completions.add(() -> super.completeExceptionally(error));

@@ -169,7 +169,13 @@ class LeaseTest extends ClusterTestBase {
         Transaction transaction = new Transaction().putInSession(key, new byte[1], session);
         session.close();
         assertFails(ErrorCode.LEASE_LOST, client.put(key, "ended", WriteOptions.defaults().inSession(session)));
-        assertFails(ErrorCode.LEASE_LOST, client.commit(transaction));
+        CompletableFuture<Void> commitEnd = new CompletableFuture<>();
+        client.engine.loop.execute(commitEnd::join); // The failure must not need the loop, whose state the caller may not touch.
+        CompletableFuture<?> commit = client.commit(transaction);
+        boolean hasFailedAtOnce = commit.isCompletedExceptionally();
+        commitEnd.complete(null);
+        assertTrue(hasFailedAtOnce);
+        assertFails(ErrorCode.LEASE_LOST, commit);
         assertEquals(version, client.get(key).join().orElseThrow().getVersion());
     }
 
