@@ -41,6 +41,9 @@ type Register struct {
 	LoggedIncarnation uint64 `protobuf:"varint,8,opt,name=logged_incarnation,json=loggedIncarnation,proto3" json:"logged_incarnation,omitempty"`
 	// stored is the node's own record in its data directory, if any.
 	Stored *NodeInfo `protobuf:"bytes,9,opt,name=stored,proto3" json:"stored,omitempty"`
+	// doubt echoes that of the latest challenge. It keeps a delayed Register from applying again after a rollback.
+	// The controller's log omits it.
+	Doubt uint64 `protobuf:"varint,10,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// zone is as in Report.
 	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -140,6 +143,13 @@ func (x *Register) GetStored() *NodeInfo {
 	return nil
 }
 
+func (x *Register) GetDoubt() uint64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
 func (x *Register) GetZone() string {
 	if x != nil {
 		return x.Zone
@@ -158,8 +168,8 @@ type RegisterReply struct {
 	// previous_incarnation is 0 at a node's first registration.
 	PreviousIncarnation uint64 `protobuf:"varint,5,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
 	RootCount           uint32 `protobuf:"varint,6,opt,name=root_count,json=rootCount,proto3" json:"root_count,omitempty"`
-	// challenge, if not 0, is the node's registered incarnation, and only nonce is set beside it.
-	// The node repeats its Register at once, with challenge as superseded_incarnation.
+	// A reply without error and incarnation is a challenge, and has only nonce, challenge and doubt.
+	// challenge is the node's registered incarnation, or 0. The node repeats its Register at once, and echoes both.
 	Challenge uint64        `protobuf:"varint,7,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Restore   *RestoreState `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
 	// cluster_version is 0 from releases up to 0.3.0, which send it only in the MapUpdate that follows.
@@ -480,7 +490,7 @@ var File_internal_wire_registration_proto protoreflect.FileDescriptor
 
 const file_internal_wire_registration_proto_rawDesc = "" +
 	"\n" +
-	" internal/wire/registration.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x1binternal/wire/restore.proto\"\xe7\x02\n" +
+	" internal/wire/registration.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x1binternal/wire/restore.proto\"\xfd\x02\n" +
 	"\bRegister\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
@@ -490,7 +500,9 @@ const file_internal_wire_registration_proto_rawDesc = "" +
 	"\x16superseded_incarnation\x18\x06 \x01(\x04R\x15supersededIncarnation\x12.\n" +
 	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x12-\n" +
 	"\x12logged_incarnation\x18\b \x01(\x04R\x11loggedIncarnation\x12.\n" +
-	"\x06stored\x18\t \x01(\v2\x16.epochkv.wire.NodeInfoR\x06stored\x12\x13\n" +
+	"\x06stored\x18\t \x01(\v2\x16.epochkv.wire.NodeInfoR\x06stored\x12\x14\n" +
+	"\x05doubt\x18\n" +
+	" \x01(\x04R\x05doubt\x12\x13\n" +
 	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneJ\x05\bn\x10\xb4\x01\"\x8f\x03\n" +
 	"\rRegisterReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +

@@ -35,6 +35,7 @@ func (m *Register) CloneVT() *Register {
 	r.MaxClusterVersion = m.MaxClusterVersion
 	r.LoggedIncarnation = m.LoggedIncarnation
 	r.Stored = m.Stored.CloneVT()
+	r.Doubt = m.Doubt
 	r.Zone = m.Zone
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -175,6 +176,9 @@ func (this *Register) EqualVT(that *Register) bool {
 		return false
 	}
 	if !this.Stored.EqualVT(that.Stored) {
+		return false
+	}
+	if this.Doubt != that.Doubt {
 		return false
 	}
 	if this.Zone != that.Zone {
@@ -383,6 +387,11 @@ func (m *Register) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Doubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubt))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Stored != nil {
 		size, err := m.Stored.MarshalToSizedBufferVT(dAtA[:i])
@@ -757,6 +766,9 @@ func (m *Register) SizeVT() (n int) {
 	if m.Stored != nil {
 		l = m.Stored.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Doubt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubt))
 	}
 	l = len(m.Zone)
 	if l > 0 {
@@ -1139,6 +1151,25 @@ func (m *Register) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
@@ -2158,6 +2189,25 @@ func (m *Register) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)

@@ -84,6 +84,7 @@ func (m *AppendReply) CloneVT() *AppendReply {
 	r.HintIndex = m.HintIndex
 	r.NeedsSnapshot = m.NeedsSnapshot
 	r.IsSuperseded = m.IsSuperseded
+	r.HasMatchedHash = m.HasMatchedHash
 	r.WindowBytes = m.WindowBytes
 	r.BacklogBytes = m.BacklogBytes
 	if len(m.unknownFields) > 0 {
@@ -287,6 +288,9 @@ func (this *AppendReply) EqualVT(that *AppendReply) bool {
 		return false
 	}
 	if this.IsSuperseded != that.IsSuperseded {
+		return false
+	}
+	if this.HasMatchedHash != that.HasMatchedHash {
 		return false
 	}
 	if this.WindowBytes != that.WindowBytes {
@@ -612,6 +616,16 @@ func (m *AppendReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.HasMatchedHash {
+		i--
+		if m.HasMatchedHash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsSuperseded {
 		i--
@@ -1090,6 +1104,9 @@ func (m *AppendReply) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsSuperseded {
+		n += 2
+	}
+	if m.HasMatchedHash {
 		n += 2
 	}
 	if m.WindowBytes != 0 {
@@ -1759,6 +1776,26 @@ func (m *AppendReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuperseded = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMatchedHash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMatchedHash = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WindowBytes", wireType)
@@ -3061,6 +3098,26 @@ func (m *AppendReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSuperseded = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMatchedHash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMatchedHash = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WindowBytes", wireType)
