@@ -67,9 +67,9 @@ No run gave a wrong answer. The runs used several commits of this change.
 
 | Scenario | Seeds | Failures |
 |---|---|---|
-| `random` | 5,500 | Seed 5302750 needed `accept-loss`: a failed removal of `log-damaged` made a rebuilt copy partial again, before the owner's disk was emptied. |
+| `random` | 5,500 | Seed 5302750 needed `accept-loss`: [a stale `log-damaged` file](bugs/stale-damage-file-makes-a-copy-partial.md), since fixed. |
 | `random-rollbacks` | 1,900 | Seed 8200223: the known exit of a node whose peer knows a lost incarnation |
-| `random-rollbacks-with-disk-loss` | 3,600 | Three [permanent exits](bugs/peer-route-stops-a-node-for-good.md) of a node. Two pass since that fix; seed 7100970 is open. |
+| `random-rollbacks-with-disk-loss` | 3,600 | Three [permanent exits](bugs/peer-route-stops-a-node-for-good.md) of a node. Seed 7100970 had [a cause of its own](bugs/delayed-registration-applies-twice.md). Both are fixed. |
 | `random-datagrams`, `random-replica-reads` | 800 each | None |
 | `random-sessions` | 800 | Eleven clusters waited for a second `bootstrap`, which the simulator now repeats. Seeds 7300306 and 7300706, with TTLs near 115 ms, look like the known acquisition that renews without an end. |
 

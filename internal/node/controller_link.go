@@ -46,8 +46,10 @@ type controllerLink struct {
 	returnsToPeer bool
 	knownRevision uint64
 	// challenge is the incarnation that the controller asked this start to supersede.
-	challenge    uint64
-	waitLoggedAt time.Duration
+	challenge uint64
+	// challengeDoubt is the doubt in the last challenge, and doubtChangeCount the number of its changes.
+	challengeDoubt, doubtChangeCount uint64
+	waitLoggedAt                     time.Duration
 
 	sequence        uint64
 	sentAt, heardAt time.Duration
@@ -138,6 +140,13 @@ func (l *controllerLink) setAddresses(addresses []string) {
 		l.leader, l.target = addresses[0], addresses[0] // The configured address was an alias.
 	}
 	l.addresses, l.channel = addresses, host.ChannelMain
+}
+
+func (l *controllerLink) handleChallenge(reply *wire.RegisterReply) {
+	if reply.Doubt != l.challengeDoubt {
+		l.challengeDoubt, l.doubtChangeCount = reply.Doubt, l.doubtChangeCount+1
+	}
+	l.challenge, l.isAwaitingAnswer, l.isReportDue = max(l.challenge, reply.Challenge), false, true
 }
 
 func (l *controllerLink) handleMapUpdate(update *wire.MapUpdate, now time.Duration) {

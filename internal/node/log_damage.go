@@ -45,19 +45,22 @@ func (l *nodeLog) detectMissingRecords(incarnation uint64) error {
 	return nil
 }
 
-// removeDamageFileWhenDurable follows the first checkpoint of this process.
-func (l *nodeLog) removeDamageFileWhenDurable() {
-	if !l.hasLostRecords {
+// removeDamageFile follows the first record of this process, which is a checkpoint. No record counts as durable
+// until the file is gone: the next start would otherwise mark a copy as partial that has been acknowledged as current.
+func (l *nodeLog) removeDamageFile() {
+	if l.isRemovingDamageFile {
 		return
 	}
+	l.isRemovingDamageFile = true
 	removeFile := func() error {
 		return errors.Join(vfs.RemoveIfExists(l.config.FS, damageFileName), l.config.FS.SyncDirectory())
 	}
-	l.nodeWriter.runWhenDurable(func() {
-		l.host.SubmitJob(host.QueueFiles, removeFile, func(err error) {
-			if err != nil {
-				l.logger.Warn("cannot remove file; the next start tries again", "file", damageFileName, "error", err)
-			}
-		})
+	l.host.SubmitJob(host.QueueFiles, removeFile, func(err error) {
+		if err != nil {
+			l.handleFailure(fmt.Errorf("remove %s: %w", damageFileName, err))
+			return
+		}
+		l.hasLostRecords = false
+		l.publishDurableOffset()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/epochkv/epochkv/internal/ids"
@@ -149,5 +150,27 @@ func TestHalfRefilledCopyIsPartial(t *testing.T) {
 	c.runSteps("sync B\nrestart B\n")
 	if report := refilled.getCopyReport(); !report.HasCopy || !report.IsPartial {
 		t.Errorf("B reports %v after the first of 5 entries and a restart, expected a partial copy", report)
+	}
+}
+
+// One of the disk operations that fail in turn is the removal of the file log-damaged.
+func TestCopyThatWasReportedCurrentAfterDamageStaysWhole(t *testing.T) {
+	for operationNumber, isFailurePending := 1, false; !isFailurePending; operationNumber++ {
+		c := newCluster(t)
+		damaged := c.machines[1]
+		c.runSteps("write A value=first-value\nsettle A B C\nwrite A value=last-value\nsettle A B C\n")
+		damaged.flipLogBit("last-value")
+		damaged.mayStop = true
+		c.runSteps("restart B\n")
+		damaged.disk.FailAt(operationNumber, syscall.EIO)
+		c.runSteps("notify A C\nsettle A B C\n")
+		wasCurrent := damaged.getCopyReport().IsCurrent
+		isFailurePending = damaged.disk.IsFailurePending()
+		damaged.disk.FailAt(0, nil)
+		c.runSteps("delete-marker B\nrestart B\n")
+		if report := damaged.getCopyReport(); wasCurrent && report.IsPartial || isFailurePending && !wasCurrent {
+			t.Errorf("failure of disk operation %d: B had is_current %t, and reports {%v} after a reboot; expected a whole copy",
+				operationNumber, wasCurrent, report)
+		}
 	}
 }

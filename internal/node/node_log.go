@@ -26,8 +26,9 @@ type nodeLog struct {
 	provenIncarnation uint64
 	// loggedIncarnation is the last incarnation in the recovered log, or 0.
 	loggedIncarnation uint64
-	// hasLostRecords is set if records that were durable are known to be missing from the recovered log.
-	hasLostRecords bool
+	// hasLostRecords is set if records that were durable are known to be missing from the recovered log,
+	// until the file damageFileName is removed.
+	hasLostRecords, isRemovingDamageFile bool
 	// isReleasing is set while a checkpoint that frees segments is not yet durable.
 	isReleasing bool
 
@@ -83,16 +84,26 @@ func (l *nodeLog) Flush() {
 	l.allocatedOffset.Store(uint64(l.AllocatedEnd()))
 }
 
-// handleDurable updates the marker before any writer can acknowledge the write.
 func (l *nodeLog) handleDurable() {
-	durable := l.Durable()
-	writtenBytes := int(uint64(durable) - l.markedOffset.Load())
-	l.config.Marker.Store(restartmarker.Value{Incarnation: uint64(l.incarnation), Offset: uint64(durable)})
-	l.markedOffset.Store(uint64(durable))
+	writtenBytes := int(uint64(l.Durable()) - l.markedOffset.Load())
 	l.counters.LogSyncs++
+	if l.hasLostRecords {
+		if writtenBytes > 0 {
+			l.removeDamageFile()
+		}
+		return
+	}
 	startedAt, _ := l.WriteStartedAt()
 	l.counters.LogWriteLatency.Add(l.host.Now() - startedAt)
 	l.speed.addWrite(writtenBytes, l.host.Now()-startedAt, 2*l.tuning.AppendBytes/minWindowDivisor)
+	l.publishDurableOffset()
+}
+
+// publishDurableOffset updates the marker before any writer can acknowledge the write.
+func (l *nodeLog) publishDurableOffset() {
+	durable := l.Durable()
+	l.config.Marker.Store(restartmarker.Value{Incarnation: uint64(l.incarnation), Offset: uint64(durable)})
+	l.markedOffset.Store(uint64(durable))
 	for _, writer := range l.writers {
 		writer.requestFlushIfDurable()
 	}

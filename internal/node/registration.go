@@ -27,11 +27,15 @@ func (n *Node) sendRegistration(now time.Duration) {
 func (n *Node) newRegister() *wire.Register {
 	return &wire.Register{
 		Name: n.config.Name, Zone: n.config.Zone, Rack: n.config.Rack, Machine: n.config.Machine,
-		HttpAddress: n.config.HTTPAddress, Nonce: n.config.Nonce, SupersededIncarnation: n.controller.challenge,
+		HttpAddress: n.config.HTTPAddress, Nonce: n.getRegistrationNonce(), SupersededIncarnation: n.controller.challenge,
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), LoggedIncarnation: n.log.loggedIncarnation,
-		Stored: n.registry.own,
+		Stored: n.registry.own, Doubt: n.controller.challengeDoubt,
 	}
 }
+
+// getRegistrationNonce changes with the doubt in the challenges. So the node accepts no incarnation from a history that
+// the controller has lost, once it has asked the present one for another.
+func (n *Node) getRegistrationNonce() uint64 { return n.config.Nonce + n.controller.doubtChangeCount }
 
 func (n *Node) handleBeforeRegistration(envelope *wire.Envelope) {
 	clusterID, hint, reply := envelope.ClusterId, envelope.LeaderHint, envelope.RegisterReply
@@ -43,7 +47,7 @@ func (n *Node) handleBeforeRegistration(envelope *wire.Envelope) {
 	if hint != nil && (clusterID == n.clusterID || n.clusterID == 0 && !hint.IsUnsolicited) {
 		n.controller.handleLeaderHint(hint)
 	}
-	if reply == nil || reply.Nonce != n.config.Nonce {
+	if reply == nil || reply.Nonce != n.getRegistrationNonce() {
 		return
 	}
 	switch {
@@ -51,9 +55,8 @@ func (n *Node) handleBeforeRegistration(envelope *wire.Envelope) {
 		n.handleForeignController(envelope.ReplyAddress, clusterID)
 	case reply.Error != "":
 		n.stop(host.NewPermanentError("the controller rejected node %q: %s", n.config.Name, reply.Error))
-	case reply.Challenge != 0:
-		l := &n.controller
-		l.challenge, l.isAwaitingAnswer, l.isReportDue = max(l.challenge, reply.Challenge), false, true
+	case reply.Incarnation == 0:
+		n.controller.handleChallenge(reply)
 	case ids.ClusterVersion(reply.ClusterVersion) < ids.MinClusterVersion: // Releases up to 0.3.0 send 0.
 		n.stop(host.NewPermanentError("the cluster version is below %d, and the controller runs an earlier release: %s",
 			ids.MinClusterVersion, ids.MigrationRemedy))
@@ -120,7 +123,6 @@ func (n *Node) completeRegistration(clusterID uint64, reply *wire.RegisterReply)
 func (n *Node) startStorage() {
 	n.writeCheckpoint()
 	n.partitions.removeOrphans()
-	n.log.removeDamageFileWhenDurable()
 }
 
 // GetClusterID implements host.Process.

@@ -20,7 +20,4 @@ The node's own record in a peer's route counts as that peer's account, like the 
 
 `TestIncarnationInAPeersRouteDoesNotStopANodeForGood`.
 
-## Still open
-
-Seed 7100970 ends in the same exit by another path. A network cut delays the reply to a registration until after the rollback that loses it, and the controller then grants the queued repetition a second incarnation.
-The node takes that for another process. It needs a message that outlasts its sender's machine by 8 s. No fix was tried.
+A [delayed registration](delayed-registration-applies-twice.md) ended in the same exit.

@@ -162,6 +162,7 @@ func (n *modelNode) receive(envelope *wire.Envelope) {
 		n.reportedAt = -time.Hour
 	case reply != nil && reply.Nonce == n.register.Nonce && n.incarnation == 0:
 		n.register.SupersededIncarnation, n.reportedAt = max(n.register.SupersededIncarnation, reply.Challenge), -time.Hour
+		n.register.Doubt = reply.Doubt
 		n.id, n.incarnation = cmp.Or(reply.Node, n.id), reply.Incarnation
 		n.rejection, n.isRunning = reply.Error, reply.Error == ""
 		n.cluster.nodesByID[n.id] = n

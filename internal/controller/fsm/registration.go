@@ -45,7 +45,7 @@ func (r *registrar) handleRegister(address string, register *wire.Register) {
 	r.proposer.ObserveRevision(max(register.LoggedIncarnation, register.SupersededIncarnation,
 		register.Stored.GetRevision(), register.Stored.GetDrainRevision()))
 	register = detach(register)
-	register.LoggedIncarnation = 0
+	register.LoggedIncarnation, register.Doubt = 0, 0
 	if n := r.NodesByName[register.Name]; n != nil {
 		register.SupersededIncarnation = n.Info.Incarnation // The process can have been challenged with a later one that was lost.
 	}
@@ -77,8 +77,10 @@ func (r *registrar) answerRegister(address string, register *wire.Register) bool
 			register.Name)
 	case !r.CanHaveName(id, register.Name):
 		reply.Error = fmt.Sprintf("the ID %q has the same hash as %q: choose another", register.Name, r.GetNode(id).Info.Name)
-	case n == nil:
+	case n == nil && register.Doubt == r.Doubt:
 		return false
+	case n == nil:
+		reply.Doubt = r.Doubt
 	case n.Info.IsRemoved:
 		reply.Error = fmt.Sprintf("node %q was removed from the cluster: start it under a new ID, with an empty data directory",
 			register.Name)
@@ -86,8 +88,8 @@ func (r *registrar) answerRegister(address string, register *wire.Register) bool
 		reply.Node, reply.Incarnation, reply.PreviousIncarnation = n.Info.Node, n.Info.Incarnation, n.PreviousIncarnation
 		reply.RootCount, reply.Restore, reply.Doubt = r.Identity.RootCount, r.Restore, r.Doubt
 		reply.ClusterVersion, reply.Departures = uint32(r.ClusterVersion), n.Departures
-	case n.Info.Incarnation > register.SupersededIncarnation:
-		reply.Challenge = n.Info.Incarnation
+	case n.Info.Incarnation > register.SupersededIncarnation || register.Doubt != r.Doubt:
+		reply.Challenge, reply.Doubt = n.Info.Incarnation, r.Doubt
 	default:
 		return false
 	}
