@@ -81,3 +81,5 @@ No run gave a wrong answer. The runs used several commits of this change.
 - **All three members of an epoch, declared lost, return after such a rollback.** They and the controller then have the disks of a power loss of all machines, which must serve.
 - **`--lost` in doubt beside an old disk,** which is two lost copies.
 - **`bootstrap` after a rollback to before the placement.** The operator has declared the cluster new. The placement's ID only keeps the real copies. It is tested, and not modelled.
+
+The last four are expected failures in `unsafe_rollback_test.go`. Each reads an old version, or none, of an acknowledged write. The first of them needs two such nodes, since a seal in doubt needs two `current` copies.

@@ -45,21 +45,27 @@ func cutPowerOfAll(machines []*machine, downtime time.Duration) {
 	}
 }
 
+// forgetReadmission makes the controller and the owner forget a write, of which only the formerly excluded member knows.
+func (s *simulation) forgetReadmission() (excluded *machine, version uint64) {
+	restored, excluded, lagging := s.startThreeNodes()
+	s.excludeReplica(excluded)
+	s.runFor(time.Second)
+	s.backUpControllers()
+	restored.takeBackup()
+	lagging.cutPower(indefinitely)
+	s.isolate(&excluded.endpoint, 0)
+	version = s.writeProbeKey()
+
+	cutPowerOfAll(s.nodes, indefinitely)
+	s.rollBackControllers(s.controllers, false)
+	s.loseDisk(restored, true)
+	lagging.start()
+	return excluded, version
+}
+
 func TestOldExclusionDoesNotOutvoteTheMemberWithTheWrites(t *testing.T) {
 	runWithTwoSeeds(t, func(s *simulation) {
-		restored, excluded, lagging := s.startThreeNodes()
-		s.excludeReplica(excluded)
-		s.runFor(time.Second)
-		s.backUpControllers()
-		restored.takeBackup()
-		lagging.cutPower(indefinitely)
-		s.isolate(&excluded.endpoint, 0)
-		version := s.writeProbeKey()
-
-		cutPowerOfAll(s.nodes, indefinitely)
-		s.rollBackControllers(s.controllers, false)
-		s.loseDisk(restored, true)
-		lagging.start()
+		excluded, version := s.forgetReadmission()
 		s.requireWaitFor(excluded)
 		s.endRollbacks()
 		s.requireVersion(s.addClient(), version)
@@ -90,16 +96,11 @@ func TestNodesWhoseDeclarationOfLossIsUndoneDoNotServe(t *testing.T) {
 		lost := []*machine{first, second}
 		for _, m := range lost {
 			m.kill(indefinitely)
-			s.addMachine(false).start()
 		}
-		s.runFor(3 * time.Second)
-		for _, m := range lost {
-			s.requestChange(&wire.AdminRequest{RemoveNode: &wire.RemoveNodeRequest{Name: m.name, IsLost: true, IsForced: true}})
-		}
+		s.declareLost(lost...)
 		version := s.writeProbeKey()
 
-		cutPowerOfAll(filter(s.nodes, func(m *machine) bool { return !slices.Contains(lost, m) }), indefinitely)
-		s.rollBackControllers(s.controllers, false)
+		s.undoDeclarationsOfLoss(lost...)
 		for _, m := range lost {
 			m.start()
 		}
