@@ -79,14 +79,14 @@ and then reads for 10 s. These are the wrong reads of about 2,000, in three alte
 | The copy is the owner's, and all three nodes restart together | 0, 0, 0 | 0, 0, 0 |
 | The same, but one replica stays down | 0, 0, 0 | 0, 1,991, 2,292, to the end |
 
-In the last two rows the result depends on which of the restarted copies becomes the owner. The last row is the case that remains.
+In the last two rows the result depends on which of the restarted copies becomes the owner. The last row was [fixed later](#a-restarted-owner-waits-for-a-match).
 The client was reconnecting in those rows, so their zeros do not exclude a few wrong answers before the vote. A drain of the owner among four nodes, run only afterwards, kept that owner three times, with no wrong read.
 
 | Option | Verdict |
 |---|---|
 | Put the hash into every append | Not built. It adds about 14 bytes to each append of the main job, and only shortens the 5 s of a copy that diverges while it runs. |
 | Put hashes into the seal's replies | Not built. Members have applied different indexes, and a failover has only two copies, so a mismatch would not say which is wrong. |
-| A restarted owner serves only after a replica has matched | Not built. It closes the last row, but a correct owner then waits beside a wrong replica too. The runbook makes each copy the owner in order to compare them, so epochs would need an override. |
+| A restarted owner serves only after a replica has matched | Not built at first. It closes the last row, but a correct owner then waits beside a wrong replica too. The runbook makes each copy the owner in order to compare them, so epochs would need an override. |
 | **Compare at the first contact, and treat a copy as unconfirmed until then** | Chosen. It adds nothing in a steady state. |
 
 Its parts, each with a test that fails without it:
@@ -105,6 +105,32 @@ The table precedes that rule. One more run with it had the same first four rows,
 
 **What no comparison can close.** An owner answers from its own state, so a divergence between two comparisons is served. Preventing that takes a second copy's result for every read and write,
 which gives up read leases, and doubles the evaluation. And of two copies that differ, nothing tells which is right. Only stopping the partition avoids the wrong answers then.
+
+## A restarted owner waits for a match
+
+An owner whose state no other copy has seen since its restart now withholds service after its activation. It sends its hash every 50 ms, and serves once any follower reports a match.
+It needs one replica for a quorum anyway, so equal copies wait only for one round trip and one tick. Release 0.4.0 reports no match, so the rule starts at cluster version 5.
+
+The override that the earlier table asked for was not needed. A replica that has been compared does not wait as an owner, whatever the result was, and only an operator's move selects one that differs.
+
+| Option | Verdict |
+|---|---|
+| A replica that differs neither confirms nor acknowledges | Not built. A correct owner that has run for months would then stop beside one wrong replica, and the runbook could not read a minority. |
+| Every new owner waits for a match | Not built. It delays each failover and handover, for a copy that has diverged in the last 5 s, and still leaves an owner that diverges while it serves. |
+| **Only an owner that is unconfirmed since its restart waits** | Chosen. In a steady state it adds 2 bytes to one reply in 5 s. |
+
+The experiment's last two rows, three runs each, on a busy machine:
+
+| Next event | Wrong reads | All reads |
+|---|---|---|
+| The copy is the owner's, and all three nodes restart together | 0, 0, 0 | 4,911, 5,371, 5,696 |
+| The same, but one replica stays down | 0, 0, 0 | 0, 0, 0 |
+
+In those three runs of the second row the correct copy had become the owner. That is the cost: of two copies that differ, the right one waits too.
+The changed copy was the owner in five of eight runs of `TestDivergedOwnerDoesNotServeAfterARestartBesideAnAbsentMember`, and answered no read.
+
+Two cases remain: a copy that diverges in a running process (`TestCopyThatDivergedSinceItsLastComparisonServesNoWrongValue`), and a follower that matches because it has just copied the wrong entry or snapshot.
+The rule only withholds service, so the models are unchanged.
 
 ## A vote from an earlier epoch
 

@@ -111,6 +111,7 @@ func (p *partition) compareStateHash() {
 	}
 	if actual == p.expectedHash {
 		p.matchedHashAt = replication.Position{Epoch: p.expectedHashEpoch, Index: p.expectedHashIndex}
+		p.copy.AcknowledgeStateHash(p.expectedHashEpoch)
 	}
 	p.shard.counters.HashComparisons++
 	p.awaitsHashComparison = false

@@ -8,7 +8,9 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/replication"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -177,5 +179,60 @@ func TestReplicasCompareWithANewOwnerAtItsActivation(t *testing.T) {
 		if report := replica.node.ListCopyReports()[0]; !report.HasHashMismatch {
 			t.Errorf("%s reports {%v} after the first message of the serving owner, expected has_hash_mismatch", replica.name, report)
 		}
+	}
+}
+
+// readAtOwner returns the value with which m answers a read of x while machines run, or "".
+func (c *cluster) readAtOwner(m *machine, machines []*machine) string {
+	read := c.sendRequest(m, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte("x")}, "read")
+	c.settle(machines, settleDuration)
+	return string(read.response.GetValue())
+}
+
+func TestRestartedOwnerServesOnlyAfterAReplicaHasMatched(t *testing.T) {
+	for owner, expected := range map[string]string{"A": "right", "B": ""} {
+		c := newDivergedCluster(t)
+		c.clusterVersion = uint32(ids.ClusterVersion5)
+		c.runSteps("destroy C\nrestart A B\nbegin owner=" + owner + " A B C\nfinish-change A B")
+		if value := c.readAtOwner(c.findMachine(owner), c.machines[:2]); value != "" {
+			t.Errorf("%s answers %q beside a replica that differs, expected no value", owner, value)
+		}
+		c.runSteps("restart C\nnotify A B C\nsettle A B C")
+		if value := c.readAtOwner(c.findMachine(owner), c.machines); value != expected {
+			t.Errorf("%s answers %q after the return of C, expected %q", owner, value, expected)
+		}
+	}
+}
+
+func TestRestartedOwnerRepeatsItsHashIfTheReplyIsLost(t *testing.T) {
+	c := newCluster(t)
+	c.clusterVersion = uint32(ids.ClusterVersion5)
+	c.runSteps("write A value=right\nsettle A B C\ndestroy C\nrestart A B\nbegin owner=A A B C\nnotify A B\nsettle A B\nactivate\nnotify A B")
+	c.deliverBetween("A", "B")
+	if c.runSteps("sync B"); c.machines[1].getCopyReport().HashMatchedIndex == 0 {
+		t.Fatalf("B reports {%v} after the owner's first append, expected a match", c.machines[1].getCopyReport())
+	}
+	c.inFlight = nil
+	if value := c.readAtOwner(c.machines[0], c.machines[:2]); value != "right" {
+		t.Errorf("A answers %q, expected %q", value, "right")
+	}
+}
+
+// Releases up to 0.4.0 tell no owner of a match.
+func TestRestartedOwnerAwaitsNoMatchBelowClusterVersion5(t *testing.T) {
+	c := newDivergedCluster(t)
+	c.runSteps("destroy C\nrestart A B\nbegin owner=A A B C\nfinish-change A B")
+	if value := c.readAtOwner(c.machines[0], c.machines[:2]); value != "right" {
+		t.Errorf("A answers %q, expected %q", value, "right")
+	}
+}
+
+func TestCopyThatDivergedSinceItsLastComparisonServesNoWrongValue(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newDivergedCluster(t)
+	c.clusterVersion = uint32(ids.ClusterVersion5)
+	c.runSteps("destroy A\nbegin owner=B A B C\nfinish-change B C")
+	if value := c.readAtOwner(c.machines[1], c.machines[1:]); value == "wrong" {
+		issue.Errorf("B answers %q, expected %q or no value", value, "right")
 	}
 }

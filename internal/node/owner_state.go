@@ -39,11 +39,17 @@ type ownerState struct {
 }
 
 func (p *partition) startServingIfDue() (hasStarted bool) {
-	if p.serving != nil || !p.copy.IsServing() || p.store.IsSplitting() {
+	if p.serving != nil || !p.copy.IsServing() || p.store.IsSplitting() || p.awaitsHashConfirmation() {
 		return false
 	}
 	p.startServing()
 	return true
+}
+
+// awaitsHashConfirmation reports whether the node would serve if a replica matched the state that it has loaded from its disk.
+func (p *partition) awaitsHashConfirmation() bool {
+	return p.awaitsHashComparison && p.shard.clusterVersion >= ids.ClusterVersion5 &&
+		p.copy.IsServing() && !p.store.IsSplitting() && !p.copy.IsHashConfirmed()
 }
 
 func (p *partition) startServing() {

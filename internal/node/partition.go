@@ -102,6 +102,9 @@ func (p *partition) flush(now time.Duration) {
 	if p.serving != nil {
 		p.serving.advance(now)
 		p.hasCaughtUp = true
+	} else if p.awaitsHashConfirmation() {
+		p.applyCommitted(now)
+		p.copy.RequestHashConfirmation(p.store.AppliedIndex(), p.store.StateHash())
 	}
 	if p.replicaReads != nil {
 		p.replicaReads.flush(now)

@@ -228,7 +228,7 @@ func (c *Copy) HandleAppendReply(from ids.Node, message *wire.AppendReply) {
 		c.handleRejection(f, index, message)
 		return
 	}
-	f.isCurrent = f.isCurrent || message.IsCurrent
+	f.isCurrent, o.isHashConfirmed = f.isCurrent || message.IsCurrent, o.isHashConfirmed || message.HasMatchedHash
 	c.acceptCredits(f, message)
 	if index > f.matchIndex {
 		c.countStoredEntries(f, index)

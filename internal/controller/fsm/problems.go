@@ -183,6 +183,9 @@ func (s *statusReporter) addHashMismatch(list *problemList, p *state.Partition) 
 		return
 	}
 	owner := s.GetNode(p.Info.Active.Owner).Info.Name
+	if s.health.FindServingReport(p).GetAwaitsHashComparison() {
+		owner += ", which has restarted and serves only once a replica matches"
+	}
 	remedy := s.describeMismatchRemedy(p)
 	list.add(p, "hash_mismatch", fmt.Sprintf("the state of %s differs from that of the owner %s", strings.Join(names, " and "), owner), remedy)
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/harness/localcluster"
@@ -154,4 +156,40 @@ func TestDivergedCopyIsReportedAndCured(t *testing.T) {
 	c.waitForProblems("")
 	c.moveKey("key", "n3")
 	c.expectValue("key", "right value")
+}
+
+func TestDivergedOwnerDoesNotServeAfterARestartBesideAnAbsentMember(t *testing.T) {
+	t.Parallel()
+	layout := localcluster.GetDefaultLayout()
+	layout.ControllerCount, layout.PartitionCount = 1, 1
+	c := startClusterWithLayout(t, layout)
+	c.moveKey("config", "n1")
+	c.Kill("n3") // The write then commits only once both others have it on disk.
+	c.put("config", "right value")
+	for _, id := range []string{"c1", "n1", "n2"} {
+		c.Kill(id)
+	}
+	if !replaceInLog(t, c.GetProcess("n1").DataDirectory, "right value", "wrong value") {
+		t.Fatal("the log of n1 lacks the committed value")
+	}
+	c.restart("c1", "n1", "n2")
+	waitUntil(t, "status named the waiting owner", func() bool {
+		status, err := c.Admin().GetStatus(c.ctx)
+		return err == nil && slices.ContainsFunc(status.Problems, func(p *wire.Problem) bool {
+			return strings.Contains(p.Description, "serves only once a replica matches")
+		})
+	})
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	if result, err := c.client.Get(ctx, "config"); err == nil {
+		t.Fatalf("the read returned %q from two copies that differ, expected no answer", result.Value)
+	}
+
+	// An operator may still select the other copy.
+	replica, expected := "n2", "right value"
+	if c.getOwner("config") == replica {
+		replica, expected = "n1", "wrong value"
+	}
+	c.moveKeyAtOnce("config", replica)
+	c.expectValue("config", expected)
 }
