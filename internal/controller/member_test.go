@@ -214,6 +214,7 @@ func TestControlMachineSurvivesSnapshotsAndRestarts(t *testing.T) {
 	for index, name := range []string{"n1", "n2", "n3", "n4"} {
 		c.runFor(time.Second)
 		envelope := &wire.Envelope{ReplyAddress: name + ".test:1", Register: &wire.Register{MaxClusterVersion: uint32(ids.MaxClusterVersion), Name: name, Rack: name, Nonce: 1}}
+		envelope.Register.Doubt = c.getLeaderDoubt()
 		c.findLeader().enter(func(m *Member) { assertSuccess(m.HandleMessage(mustSucceed(envelope.MarshalVT()))) })
 		c.runFor(time.Second)
 		c.hosts[index%len(c.hosts)].restartWithDisk(vfs.NewMemory(c.random))

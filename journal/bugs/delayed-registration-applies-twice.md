@@ -23,7 +23,10 @@ A node that has answered the new challenge must not accept the lost reply afterw
 | Exit with a status that permits a restart, if a later reply has the node's own nonce | That reply can be lost, and the node still exits. |
 | Accept only a reply with the doubt that was last heard | The seed had two delayed replies. The first would restore the lost doubt, and the second pass. |
 
-A node's first registration takes one more round trip. Below cluster version 5 there is no doubt, so nothing changes.
+A node that joins takes one more round trip. Between `bootstrap` and the first placement it does not, since no registration has been lost. Below cluster version 5 there is no doubt, so nothing changes.
+
+The first version challenged those nodes too. That shifted every simulated run, and seed 1 of `TestPeakFleetReconnect` then renewed its last lease after 3.01 s, with a limit of 3 s.
+Six seeds took 2.66 to 2.94 s before the change, and 2.67 to 3.01 s with it. The exemption shifted the run again, to 2.83 s, and is no fix for that: the test has little margin, and any change of timing can fail it.
 
 ## Test
 

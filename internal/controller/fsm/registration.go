@@ -77,7 +77,7 @@ func (r *registrar) answerRegister(address string, register *wire.Register) bool
 			register.Name)
 	case !r.CanHaveName(id, register.Name):
 		reply.Error = fmt.Sprintf("the ID %q has the same hash as %q: choose another", register.Name, r.GetNode(id).Info.Name)
-	case n == nil && register.Doubt == r.Doubt:
+	case n == nil && (register.Doubt == r.Doubt || r.isDeclaredNew()):
 		return false
 	case n == nil:
 		reply.Doubt = r.Doubt
@@ -99,6 +99,9 @@ func (r *registrar) answerRegister(address string, register *wire.Register) bool
 	}
 	return true
 }
+
+// isDeclaredNew reports whether a bootstrap has followed the last doubt, and nothing is placed yet. No registration was then lost.
+func (r *registrar) isDeclaredNew() bool { return !r.AwaitsBootstrap && r.Partitions.Len() == 0 }
 
 // detach returns a copy of message that shares no string with the buffer from which it was decoded.
 func detach[T any, Message interface {
