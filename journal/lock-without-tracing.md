@@ -41,9 +41,10 @@ While `lock` or its supervisor lives, a traversal ends the descendants. The desi
 ## The design
 
 **The kill.** Each descendant owns a socket pair with `O_ASYNC`, and SIGKILL as `F_SETSIG`. Only the supervisor has it open, so its exit kills the owner. At the deadline it closes the pairs, parents first.
+That was too slow and not atomic, so [two pipes have replaced the pairs](lock-kill-switch.md).
 
 **The report.** After a fork, glibc calls `set_robust_list` and musl `set_tid_address`. After an exec, both call `set_tid_address`, and every program on amd64 calls `arch_prctl(ARCH_SET_FS)`.
-The filter makes these wait until the process has its pair. `EINTR` does no harm there: after an exec no handler exists, and glibc ignores the result after a fork, at worst losing the recovery of robust mutexes.
+The filter makes these wait until the process has its pair. `EINTR` fails no program there: after an exec no handler exists, and glibc ignores the result after a fork. But the child then [loses the recovery of robust mutexes](bugs/signal-after-fork-disables-robust-mutex.md).
 Without a supervisor the calls fail, and no program starts without `arch_prctl`. A scan every 100 ms finds the processes that make none of the calls. It also runs under `trace`.
 
 **Other users.** Unless `lock` is root with `CAP_SYS_ADMIN`, the filter needs `no_new_privs`, so no descendant becomes another user. Tracing had that limit too. Root's sockets kill any user, even without `CAP_KILL`.
@@ -79,7 +80,7 @@ Seconds on three cores of a busy virtual machine, in three alternating runs:
 | 20,000 signals | 0.10, 0.10, 0.11 | 3.37, 3.21, 3.22 | 0.18, 0.18, 0.16 |
 | 50 times `true` | 0.04, 0.05, 0.05 | 2.99, 3.14, 2.61 | 2.76, 3.03, 2.33 |
 
-An idle supervisor takes 2.0% of a core instead of 1.2%, for its scans. It has two descriptors for each descendant, and prints a warning if its hard limit does not suffice.
+An idle supervisor takes 2.0% of a core instead of 1.2%, for its scans. It has two descriptors for each descendant.
 
 ## The unreliable tests
 

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/cli/lockexec/lockexectest"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
@@ -44,7 +45,7 @@ func requireContainment(t *testing.T, containment string) {
 	t.Helper()
 	switch containment {
 	case "seccomp":
-		if !canFilter() {
+		if !lockexectest.CanFilter() {
 			t.Skip("a seccomp listener is denied")
 		}
 	case "trace":
@@ -56,7 +57,7 @@ func requireContainment(t *testing.T, containment string) {
 
 func requireTracing(t *testing.T) {
 	t.Helper()
-	if !canTrace() {
+	if !lockexectest.CanTrace() {
 		t.Skip("ptrace is denied")
 	}
 }
@@ -114,6 +115,74 @@ func TestKernelKillsDescendantsThatAreForking(t *testing.T) {
 		killWithSupervisor(t, process.Process.Pid)
 		process.expectExit(t, -1, "")
 	})
+}
+
+// Unlike a shell's, these children execute no program, which would fail without a supervisor.
+func TestKernelKillsDescendantsThatOnlyFork(t *testing.T) {
+	const script = `$| = 1; for my $round (1 .. 300) { fork or last; print "ready\n" if $round == 20 } sleep 40`
+	requireCommand(t, "perl -e 1")
+	for _, containment := range []string{"trace", "namespace"} { // The next test has seccomp.
+		t.Run(containment, func(t *testing.T) {
+			requireContainment(t, containment)
+			process := newShell(t).startScript(`exec "$0" lock k --ttl 1h --containment $1 -- perl -e "$2"`, containment, script)
+			killWithSupervisor(t, process.Process.Pid)
+			process.expectExit(t, -1, "")
+		})
+	}
+}
+
+// stopSupervisorScript sets $supervisor, and stops that process, so that the next child waits for the filter's listener.
+const stopSupervisorScript = `$| = 1; my $supervisor = getppid; sub pause { select undef, undef, undef, 0.2 } pause; kill "STOP", $supervisor; pause;`
+
+func TestKernelKillsAChildWhoseReportIsUnanswered(t *testing.T) {
+	const script = stopSupervisorScript + `unless (fork) { sleep 1; print "survived\n"; exit } print "ready\n"; sleep 40`
+	requireCommand(t, "perl -e 1")
+	requireContainment(t, "seccomp")
+	process := newShell(t).startScript(`exec "$0" lock k --ttl 1h -- perl -e "$1"`, script)
+	killWithSupervisor(t, process.Process.Pid)
+	process.expectNoSurvivor(t, xfail.MarkIntermittent(t))
+}
+
+func (p *lockProcess) expectNoSurvivor(t *testing.T, issue *xfail.Issue) {
+	t.Helper()
+	output, err := io.ReadAll(p.output)
+	_ = p.Wait() // It reports the signal.
+	if err != nil {
+		t.Fatal(err)
+	} else if len(output) > 0 {
+		issue.Errorf("output %q after the kill, expected none", output)
+	}
+}
+
+func TestKernelKillsMoreDescendantsThanTheLimitOfOpenFiles(t *testing.T) {
+	const script = `for round in $(seq 300); do sleep 40 & done; echo ready; wait`
+	requireCommand(t, "prlimit --nofile=256 true")
+	forEachContainment(t, func(t *testing.T, containment string) {
+		process := newShell(t).startScript(`exec prlimit --nofile=256 "$0" lock k --ttl 1h --containment $1 -- sh -c "$2" 2>&1`, containment, script)
+		expectText(t, process.token, "ready\n")
+		killWithSupervisor(t, process.Process.Pid)
+		process.expectExit(t, -1, "")
+	})
+}
+
+func TestNoDescendantReactsToTheDeathOfAnotherIfTheSupervisorIsKilled(t *testing.T) {
+	const consumer = `read line; echo ready; while read line; do :; done; echo committed`
+	requireCommand(t, "perl -e 1")
+	requireContainment(t, "seccomp")
+	for name, command := range map[string]string{
+		"pipeline":            `sh -c 'sh -c "echo first; sleep 40; echo continued >&3" | sh -c "$0"' "$1"`,
+		"command is producer": `perl -e 'open my $pipe, "|-", "sh", "-c", $ARGV[0] or die; syswrite $pipe, "first\n"; sleep 40' "$1"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShell(t)
+			for range 20 {
+				process := s.startScript(`exec "$0" lock k -- `+command+" 3>&1", consumer)
+				time.Sleep(20 * time.Millisecond) // The producer starts sleep.
+				sendSignal(t, findChild(t, process.Process.Pid, "lock-supervisor"), syscall.SIGKILL)
+				process.expectExit(t, 126, "")
+			}
+		})
+	}
 }
 
 func TestKernelKillsDescendantsOfANestedLock(t *testing.T) {
@@ -191,13 +260,7 @@ func TestKernelKillsADescendantThatTheSupervisorHasNotSeen(t *testing.T) {
 	requireCommand(t, `perl -e 'require "syscall.ph"'`)
 	requireContainment(t, "seccomp")
 	process := newShell(t).startScript(`exec "$0" lock k --ttl 1h -- perl -e "$1" 0x11 0 $$`, cloneScript)
-	output, err := io.ReadAll(process.output)
-	_ = process.Wait() // It reports the signal.
-	if issue := xfail.MarkIntermittent(t); err != nil {
-		t.Fatal(err)
-	} else if len(output) > 0 {
-		issue.Errorf("output %q after the kill, expected none", output)
-	}
+	process.expectNoSurvivor(t, xfail.MarkIntermittent(t))
 }
 
 func TestDescendantThatLockMayNotSignalEndsBeforeNextHolder(t *testing.T) {
@@ -239,25 +302,30 @@ func TestCommandInANamespaceKeepsItsIDsAndGainsNoCapability(t *testing.T) {
 // A process has at most one tracer and one seccomp listener. Under a lock whose hard RLIMIT_LOCKS is finite, a nested
 // one cannot share that listener.
 func TestLockReportsDeniedMechanisms(t *testing.T) {
-	const tracer, listener = "strace -f -o /dev/null -e trace=none ", `"$0" lock outer -- setpriv --bounding-set -sys_resource prlimit --locks=100 `
+	const tracer, denyingTracer = "strace -f -o /dev/null -e trace=none ", "strace -f -o /dev/null -e trace=seccomp -e inject=seccomp:error=EPERM "
+	limiter := "prlimit --locks=100 "
+	if os.Geteuid() == 0 {
+		limiter = "setpriv --bounding-set -sys_resource " + limiter
+	}
+	listener := `"$0" lock outer -- ` + limiter
 	for name, test := range map[string]struct{ wrapper, requirement, containment, expectedOutput string }{
-		"trace":             {tracer, tracer + "true", "trace", "--containment none.*\nstatus 126\n"},
-		"seccomp":           {listener, "true", "seccomp", "--containment none.*\nstatus 126\n"},
-		"auto to trace":     {listener, "true", "auto", "--containment trace\nparent \\d\\d+\nstatus 0\n"},
-		"auto to namespace": {listener + tracer, tracer + pidNamespaceWrapper + "true", "auto", "--containment namespace\nparent 1\nstatus 0\n"},
+		"trace":         {tracer, tracer + "true", "trace", "--containment none.*\nstatus 126\n"},
+		"seccomp":       {listener, limiter + "true", "seccomp", "--containment none.*\nstatus 126\n"},
+		"auto to trace": {listener, limiter + "true", "auto", "--containment trace\nparent \\d\\d+\nstatus 0\n"},
+		"auto to namespace": {denyingTracer, denyingTracer + pidNamespaceWrapper + "true", "auto",
+			"--containment trace\n.*--containment namespace\nparent 1\nstatus 0\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireCommand(t, test.requirement)
-			if test.wrapper != tracer {
+			if test.wrapper == listener {
 				requireContainment(t, "seccomp")
 				requireTracing(t)
-				requireCommand(t, "setpriv --bounding-set -sys_resource true")
 			}
 			s := newShell(t)
 			process := s.startScript(test.wrapper+`"$0" lock k --containment $1 -- sh -c 'echo parent $PPID' 2>&1; echo status $?`, test.containment)
 			remainder, err := io.ReadAll(process.output)
 			output := process.token + string(remainder)
-			if err := errors.Join(err, process.Wait()); err != nil || !regexp.MustCompile(test.expectedOutput+"$").MatchString(output) {
+			if err := errors.Join(err, process.Wait()); err != nil || !regexp.MustCompile("^.*"+test.expectedOutput+"$").MatchString(output) {
 				t.Errorf("output %q and error %v, expected %q", output, err, test.expectedOutput)
 			}
 			s.run(4, "", "lease", "get", "k")

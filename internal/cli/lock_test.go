@@ -7,12 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strconv"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/cli/lockexec/lockexectest"
 )
 
 // lockProcess is a running `epochkv lock` whose script has started.
@@ -23,34 +23,8 @@ type lockProcess struct {
 	output *bufio.Reader
 }
 
-// canTrace reports whether this machine lets a process trace its children.
-var canTrace = sync.OnceValue(func() bool {
-	child := exec.Command("true")
-	child.SysProcAttr = &syscall.SysProcAttr{Ptrace: true}
-	if runtime.GOOS != "linux" || child.Start() != nil {
-		return false
-	}
-	_ = child.Process.Kill() // It is stopped.
-	_ = child.Wait()         // It reports the signal.
-	return true
-})
-
-// canFilter reports whether the starter of a lock may install its seccomp listener on this machine.
-var canFilter = sync.OnceValue(func() bool {
-	// The starter writes the reason for a denial to the descriptor, and otherwise exits because that is no socket.
-	denial, err := exec.Command(os.Args[0], "lock-subprocess", "lock-starter", "seccomp", "1").Output()
-	return err == nil && len(denial) == 0
-})
-
-// getLockEnvironment never lets lock select a PID namespace, because tests signal the PIDs that their scripts print.
 func (s *shell) getLockEnvironment() []string {
-	containment := "none"
-	if canFilter() {
-		containment = "seccomp"
-	} else if canTrace() {
-		containment = "trace"
-	}
-	return append(os.Environ(), "EPOCHKV_ENDPOINTS="+s.environment["EPOCHKV_ENDPOINTS"], "EPOCHKV_CONTAINMENT="+containment)
+	return append(os.Environ(), "EPOCHKV_ENDPOINTS="+s.environment["EPOCHKV_ENDPOINTS"], "EPOCHKV_CONTAINMENT="+lockexectest.GetContainment(s.t))
 }
 
 // startLock runs script under the lock "k". The script must print the token first.

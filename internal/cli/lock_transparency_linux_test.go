@@ -43,6 +43,36 @@ func TestLockRunsAScriptWithoutAnInterpreterLine(t *testing.T) {
 	newShell(t).startScript(`exec "$0" lock k -- "$1" 7`, path).expectExit(t, 7, "")
 }
 
+func TestLockDoesNotRunAnInvalidBinaryAsAScript(t *testing.T) {
+	s := newShell(t)
+	for _, content := range []string{"\x00\x00\x00\x00", "\x7fELF\n", "exit 0\x00\n"} {
+		path := filepath.Join(t.TempDir(), "program")
+		if err := os.WriteFile(path, []byte(content), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		s.startScript(`echo ready; exec "$0" lock k -- "$1"`, path).expectExit(t, 126, "")
+	}
+}
+
+// Without the list, the child's exit does not release its robust mutexes.
+func TestChildThatIsSignalledAfterItsForkHasARobustList(t *testing.T) {
+	const script = `require "syscall.ph"; $SIG{USR1} = sub {};` + stopSupervisorScript + `
+		my $child = open my $pipe, "|-"; # Perl's fork would block the signal.
+		unless ($child) {
+			my ($head, $length) = (pack("J", 0), pack("J", 0));
+			syscall(SYS_get_robust_list(), 0, $head, $length) == 0 or die;
+			print unpack("J", $head) ? "present\n" : "missing\n"; exit;
+		}
+		pause; kill "USR1", $child; pause; kill "CONT", $supervisor; wait`
+	requireCommand(t, `perl -e 'require "syscall.ph"'`)
+	requireContainment(t, "seccomp")
+	process := newShell(t).startScript(`exec "$0" lock k --ttl 1h -- perl -e "$1"`, script)
+	process.expectExit(t, 0, "")
+	if issue := xfail.MarkIntermittent(t); process.token != "present\n" {
+		issue.Errorf("the robust list is %q, expected present", process.token)
+	}
+}
+
 func TestSignalToEachProcessOfLockReachesTheCommand(t *testing.T) {
 	s := newShell(t)
 	for _, names := range [][]string{{"lock-supervisor", "lock-signals", ""}, {"lock-signals", "", "lock-supervisor"}} {

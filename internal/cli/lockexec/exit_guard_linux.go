@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,55 +18,58 @@ const (
 	minScanInterval = 100 * time.Millisecond
 	// scanCostDivisor limits the scans to this fraction of a core.
 	scanCostDivisor = 50
-	// reservedDescriptorCount descriptors stay available for traversals.
-	reservedDescriptorCount = 64
 )
 
 // exitGuard makes the kernel kill the supervisor's descendants when the supervisor exits, however it does.
-//
-// Each descendant is the F_SETOWN owner of a socket pair that only the supervisor has open, with O_ASYNC, and SIGKILL as
-// F_SETSIG. When either socket closes, the other signals its owner. That changes nothing in the descendant.
 type exitGuard struct {
-	warn            func(text string)
-	maxProcessCount int
-
-	mutex sync.Mutex
-	// processes has parents first, so that a killed script cannot react to the death of its child.
-	processes      []*guardedProcess
-	processesByPID map[int]*guardedProcess
+	warnings *warningQueue
 	// hasEnded is true once all descendants are due for SIGKILL.
-	hasEnded bool
-	// isNestedLockRunning has an entry for each ID that a nested lock has received.
-	isNestedLockRunning map[uint64]bool
+	hasEnded atomic.Bool
+
+	mutex  sync.Mutex
+	tables *descriptorTables
+	// descendants includes the processes of nested locks.
+	descendants *killSwitch
+	isClosed    bool
+	// nestedSwitches has an entry for each running nested lock, by its ID. nestedCount includes the ended ones.
+	nestedSwitches map[uint64]*killSwitch
+	nestedCount    uint64
 }
 
-type guardedProcess struct {
-	pid     int
-	sockets [2]int
-	// nestedID is that of the innermost nested lock whose command has started the process, or 0.
-	nestedID uint64
-}
-
-// startExitGuard guards commandPID, the processes that listener reports unless it is noListener, and those that periodic scans find.
-// killAll kills them, and each one that is found later.
-func startExitGuard(commandPID, listener int, warn func(text string)) (killAll func()) {
-	var limit unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for a wrong resource.
-	g := &exitGuard{
-		warn: warn, maxProcessCount: (int(limit.Cur) - reservedDescriptorCount) / 2,
-		processesByPID: map[int]*guardedProcess{}, isNestedLockRunning: map[uint64]bool{},
+func newExitGuard(warnings *warningQueue) (*exitGuard, error) {
+	tables, err := newDescriptorTables()
+	if err != nil {
+		return nil, err
 	}
+	descendants, err := newKillSwitch(tables)
+	if err != nil {
+		return nil, err
+	}
+	return &exitGuard{warnings: warnings, tables: tables, descendants: descendants, nestedSwitches: map[uint64]*killSwitch{}}, nil
+}
+
+// start guards commandPID, the processes that listener reports unless it is noListener, and those that periodic scans find.
+func (g *exitGuard) start(commandPID, listener int) {
 	g.addProcess(commandPID)
 	go g.scanPeriodically()
 	if listener != noListener {
 		go g.serveNotifications(listener)
 	}
-	return func() {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.hasEnded = true
-		g.killMatching(g.isDue)
-	}
+}
+
+// killAll kills the guarded processes, and each one that is found later. It must not wait for g.mutex, whose holder
+// may be waiting for the CPU.
+func (g *exitGuard) killAll() {
+	g.hasEnded.Store(true)
+	g.descendants.trigger()
+}
+
+// close only shortens this process's exit. It must follow killAll.
+func (g *exitGuard) close() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isClosed = true
+	g.descendants.close()
 }
 
 func (g *exitGuard) scanPeriodically() {
@@ -74,10 +77,8 @@ func (g *exitGuard) scanPeriodically() {
 	for interval := minScanInterval; ; {
 		time.Sleep(interval)
 		start := readThreadCPUTime()
-		g.mutex.Lock()
-		g.killMatching(hasExited)
-		g.mutex.Unlock()
-		listChildren := newChildLister()
+		g.removeExited()
+		listChildren := addPauses(newChildLister())
 		for pids := listChildren(os.Getpid()); len(pids) > 0; pids = append(pids[1:], listChildren(pids[0])...) {
 			g.addProcess(pids[0])
 		}
@@ -91,78 +92,27 @@ func readThreadCPUTime() time.Duration {
 	return time.Duration(elapsed.Nano())
 }
 
-func hasExited(process *guardedProcess) bool {
-	return errors.Is(syscall.Kill(process.pid, 0), syscall.ESRCH)
+func (g *exitGuard) removeExited() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.descendants.removeExited()
+	for _, nested := range g.nestedSwitches {
+		nested.removeExited()
+	}
 }
 
-// addProcess guards pid. It also binds a known pid again, which another process may have reused.
+// addProcess guards pid, and kills it if a lock that it runs under has ended.
 func (g *exitGuard) addProcess(pid int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	process, err := g.getOrCreateProcess(pid)
-	if err == nil {
-		err = process.bindSockets()
-	}
-	if err != nil {
-		if !errors.Is(err, syscall.ESRCH) {
-			g.warn(fmt.Sprintf("process %d would survive if both lock and its supervisor were killed: %v", pid, err))
-		}
+	if g.isClosed {
 		return
 	}
-	if len(g.isNestedLockRunning) > 0 {
-		process.nestedID = readNestedID(pid)
+	err := errors.Join(g.descendants.addProcess(pid), g.addToNestedLock(pid))
+	if err != nil && !errors.Is(err, syscall.ESRCH) {
+		g.warnings.add(unguardedWarning, fmt.Sprintf("process %d would survive if both lock and its supervisor were killed: %v", pid, err))
 	}
-	if g.isDue(process) {
-		g.killMatching(g.isDue)
+	if g.hasEnded.Load() {
+		g.descendants.trigger()
 	}
-}
-
-// getOrCreateProcess requires g.mutex.
-func (g *exitGuard) getOrCreateProcess(pid int) (*guardedProcess, error) {
-	if process := g.processesByPID[pid]; process != nil {
-		return process, nil
-	}
-	if len(g.processes) >= g.maxProcessCount {
-		if g.killMatching(hasExited); len(g.processes) >= g.maxProcessCount {
-			return nil, fmt.Errorf("the hard limit of open files permits only %d processes", g.maxProcessCount)
-		}
-	}
-	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, os.NewSyscallError("socketpair", err)
-	}
-	process := &guardedProcess{pid: pid, sockets: sockets}
-	g.processes, g.processesByPID[pid] = append(g.processes, process), process
-	return process, nil
-}
-
-// bindSockets binds both sockets, because an exit closes them in an unspecified order.
-func (p *guardedProcess) bindSockets() error {
-	for _, socket := range p.sockets {
-		for _, setting := range [][2]int{{unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}, {unix.F_SETOWN, p.pid}} {
-			if _, err := unix.FcntlInt(uintptr(socket), setting[0], setting[1]); err != nil {
-				return os.NewSyscallError("fcntl", err)
-			}
-		}
-	}
-	return nil
-}
-
-// isDue reports whether the lock that process runs under has ended. It requires g.mutex.
-func (g *exitGuard) isDue(process *guardedProcess) bool {
-	isRunning, isNested := g.isNestedLockRunning[process.nestedID]
-	return g.hasEnded || isNested && !isRunning
-}
-
-// killMatching closes the sockets of the processes that isMatch selects, and forgets them. It requires g.mutex.
-func (g *exitGuard) killMatching(isMatch func(*guardedProcess) bool) {
-	g.processes = slices.DeleteFunc(g.processes, func(process *guardedProcess) bool {
-		if !isMatch(process) {
-			return false
-		}
-		unix.Close(process.sockets[0])
-		unix.Close(process.sockets[1])
-		delete(g.processesByPID, process.pid)
-		return true
-	})
 }

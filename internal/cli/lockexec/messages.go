@@ -14,6 +14,9 @@ type commandMessage struct {
 	Arguments []string
 	// IgnoresPipeSignal is true if the command inherits SIGPIPE as ignored.
 	IgnoresPipeSignal bool
+	// ClearsDeathSignal is true if only the exitGuard may kill the command at the supervisor's exit. The parent-death
+	// signal comes earlier, so that other descendants could react to it.
+	ClearsDeathSignal bool
 }
 
 // startMessage is the first message to the supervisor.

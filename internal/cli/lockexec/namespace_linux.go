@@ -48,3 +48,11 @@ func enterNamespaces(hasUserNamespace bool) error {
 	}
 	return os.NewSyscallError("capset", unix.Capset(newCapabilityHeader(), &new(capabilitySets)[0]))
 }
+
+// killNamespace kills all other processes of the namespace whose PID 1 this process is, as far as it may signal them.
+// Its exit does so only after each of its threads has run.
+func killNamespace() {
+	if os.Getpid() == 1 {
+		_ = syscall.Kill(-1, syscall.SIGKILL) // There may be none.
+	}
+}

@@ -15,6 +15,8 @@ import (
 const (
 	// registrationLength, as the length in a call of set_robust_list, asks for an ID. The kernel would reject it.
 	registrationLength = 0x656b766c
+	// killRequestLength, as that length, asks for the kill of the processes whose ID is the first argument.
+	killRequestLength = registrationLength + 1
 	// firstNestedID exceeds any real limit.
 	firstNestedID uint64 = 1 << 40
 )
@@ -35,8 +37,16 @@ func registerWithEnclosingLock() (nestedID uint64) {
 	return uint64(result)
 }
 
-func (c systemCallData) isNestedRegistration() bool {
-	return c.number == unix.SYS_SET_ROBUST_LIST && c.arguments[1] == registrationLength
+// requestNestedKill makes the outermost supervisor kill the processes of nestedID, unless that is 0. It knows those that
+// this process's scans have not found yet.
+func requestNestedKill(nestedID uint64) {
+	if nestedID != 0 {
+		_, _, _ = unix.Syscall(unix.SYS_SET_ROBUST_LIST, uintptr(nestedID), killRequestLength, 0) // The kernel rejects it afterward.
+	}
+}
+
+func (c systemCallData) isNestedRequest(length uint64) bool {
+	return c.number == unix.SYS_SET_ROBUST_LIST && c.arguments[1] == length
 }
 
 // markNestedProcess gives nestedID to pid and its future descendants, unless it is 0.
@@ -62,21 +72,49 @@ func (g *exitGuard) addNestedLock(supervisorPID int) (nestedLock, error) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(g.isNestedLockRunning) == 0 {
-		if err := resumePeriodically(maxResumePeriod); err != nil {
-			unix.Close(pidDescriptor)
-			return nestedLock{}, err
-		}
+	if g.nestedCount == 0 {
+		err = resumePeriodically(maxResumePeriod)
 	}
-	id := firstNestedID + uint64(len(g.isNestedLockRunning))
-	g.isNestedLockRunning[id] = true
+	var nested *killSwitch
+	if err == nil {
+		nested, err = newKillSwitch(g.tables)
+	}
+	if err != nil {
+		unix.Close(pidDescriptor)
+		return nestedLock{}, err
+	}
+	id := firstNestedID + g.nestedCount
+	g.nestedSwitches[id] = nested
+	g.nestedCount++
 	return nestedLock{id, pidDescriptor}, nil
 }
 
-func (g *exitGuard) endNestedLock(nested nestedLock) {
-	unix.Close(nested.pidDescriptor)
+// addToNestedLock guards pid for the innermost nested lock that it runs under, if any. It requires g.mutex.
+func (g *exitGuard) addToNestedLock(pid int) error {
+	if g.nestedCount == 0 {
+		return nil
+	}
+	id := readNestedID(pid)
+	if id < firstNestedID || id >= firstNestedID+g.nestedCount {
+		return nil
+	}
+	nested, isRunning := g.nestedSwitches[id]
+	if !isRunning {
+		var err error
+		if nested, err = newKillSwitch(g.tables); err != nil {
+			return err
+		}
+		defer nested.close()
+	}
+	return nested.addProcess(pid)
+}
+
+// endNestedLock kills the processes of the nested lock id, unless it has ended before.
+func (g *exitGuard) endNestedLock(id uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.isNestedLockRunning[nested.id] = false
-	g.killMatching(g.isDue)
+	if nested := g.nestedSwitches[id]; nested != nil {
+		nested.close()
+		delete(g.nestedSwitches, id)
+	}
 }

@@ -2,19 +2,20 @@ package lockexec
 
 import (
 	"fmt"
-	"io/fs"
 	"os"
-	"syscall"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // describeLostPrivilege returns a warning if the kernel has ignored the setuid or setgid bit of the program of pid, as
 // it does with no_new_privs, or under a tracer without CAP_SYS_PTRACE.
 func describeLostPrivilege(pid int) string {
 	link := fmt.Sprintf("/proc/%d/exe", pid)
-	file, err := os.Stat(link)
-	if err != nil || file.Mode()&(fs.ModeSetuid|fs.ModeSetgid) == 0 {
+	// The exec has cached the attributes. Asking a stalled FUSE or NFS server would block every new process and thread.
+	var file unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID, &file)
+	if err != nil || file.Mode&(unix.S_ISUID|unix.S_ISGID) == 0 {
 		return ""
 	}
 	process, err := procfs.NewProc(pid)
@@ -22,10 +23,9 @@ func describeLostPrivilege(pid int) string {
 		return ""
 	}
 	const effectiveIndex = 1
-	owner := file.Sys().(*syscall.Stat_t)
 	status, err := process.NewStatus()
-	hasLostUser := file.Mode()&fs.ModeSetuid != 0 && status.UIDs[effectiveIndex] != uint64(owner.Uid)
-	hasLostGroup := file.Mode()&fs.ModeSetgid != 0 && status.GIDs[effectiveIndex] != uint64(owner.Gid)
+	hasLostUser := file.Mode&unix.S_ISUID != 0 && status.UIDs[effectiveIndex] != uint64(file.Uid)
+	hasLostGroup := file.Mode&unix.S_ISGID != 0 && status.GIDs[effectiveIndex] != uint64(file.Gid)
 	if err != nil || !hasLostUser && !hasLostGroup {
 		return ""
 	}

@@ -34,6 +34,9 @@ func prepareCommandStart() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 }
 
+// clearDeathSignal undoes prepareCommandStart for the calling thread. The call fails only for a wrong signal.
+func clearDeathSignal() { _ = unix.Prctl(unix.PR_SET_PDEATHSIG, 0, 0, 0, 0) }
+
 // newProcessTree makes this process a subreaper, so that no future descendant can leave the tree.
 func newProcessTree(group int) (*processTree, error) {
 	self, err := os.Readlink("/proc/self")
@@ -66,6 +69,9 @@ func (t *processTree) listRoots(listChildren func(pid int) []int) []int {
 // Parents come first, so that a killed script cannot react to the death of its child.
 func (t *processTree) signalAll(number syscall.Signal, recipients recipientSet) []int {
 	listChildren := t.newChildLister()
+	if t.hasPauses && number != syscall.SIGKILL {
+		listChildren = addPauses(listChildren)
+	}
 	pids := t.listRoots(listChildren)
 	for index, signalledCount := 0, 0; index < len(pids); index++ {
 		// Listing the children of many threads is slow, so SIGKILL precedes it, and killAll finds those that it misses.

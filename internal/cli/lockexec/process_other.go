@@ -33,7 +33,23 @@ func registerWithEnclosingLock() (nestedID uint64) { return 0 }
 
 func markNestedProcess(int, uint64) error { return nil }
 
-func startExitGuard(int, int, func(string)) (killAll func()) { return func() {} }
+func requestNestedKill(uint64) {}
+
+type exitGuard struct{}
+
+func newExitGuard(*warningQueue) (*exitGuard, error) { return nil, errUnsupportedPlatform }
+
+func (*exitGuard) start(int, int) {}
+
+func (*exitGuard) killAll() {}
+
+func (*exitGuard) close() {}
+
+func killNamespace() {}
+
+func clearDeathSignal() {}
+
+func requestShortTimeSlices() {}
 
 // listThreads returns pid, which signalThread takes for any thread.
 func listThreads(pid int) []int { return []int{pid} }

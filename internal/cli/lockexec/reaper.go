@@ -17,7 +17,7 @@ type reaper struct {
 }
 
 // startReaper returns once commandPID is traced, if shouldTrace is set.
-func startReaper(commandPID int, shouldTrace bool, warn func(text string)) (*reaper, error) {
+func startReaper(commandPID int, shouldTrace bool, warnings *warningQueue) (*reaper, error) {
 	r := &reaper{stopRequested: make(chan struct{}), done: make(chan struct{})}
 	traceResult := make(chan error)
 	go func() {
@@ -28,13 +28,13 @@ func startReaper(commandPID int, shouldTrace bool, warn func(text string)) (*rea
 			err = traceProcess(commandPID)
 		}
 		if traceResult <- err; err == nil {
-			r.handleEvents(commandPID, warn)
+			r.handleEvents(commandPID, warnings)
 		}
 	}()
 	return r, <-traceResult
 }
 
-func (r *reaper) handleEvents(commandPID int, warn func(text string)) {
+func (r *reaper) handleEvents(commandPID int, warnings *warningQueue) {
 	childEvents := make(chan os.Signal, 1)
 	signal.Notify(childEvents, syscall.SIGCHLD) // signal.Stop would delay the thread's exit.
 	writes := shortWrites{}
@@ -50,9 +50,7 @@ func (r *reaper) handleEvents(commandPID int, warn func(text string)) {
 		switch pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG|waitAllOption, nil); {
 		case pid <= 0 && len(stops) > 0:
 			for threadID, status := range stops {
-				if warning := resumeTracee(threadID, status, writes); warning != "" {
-					warn(warning)
-				}
+				warnings.add(privilegeWarning, resumeTracee(threadID, status, writes))
 			}
 			clear(stops)
 		case pid <= 0:

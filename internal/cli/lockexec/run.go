@@ -129,8 +129,11 @@ func (c Config) runWithMechanism(ctx context.Context, command *exec.Cmd, mechani
 		return Result{}, fmt.Errorf("moving the signal monitor to process group %d: %w", syscall.Getpgrp(), err)
 	}
 	supervisor.send(startMessage{
-		Command: commandMessage{command.Path, command.Args, wasPipeSignalIgnored()}, HasUserNamespace: supervisor.hasUserNamespace,
-		TTL: c.TTL, Deadline: c.readDeadline(),
+		Command: commandMessage{
+			Path: command.Path, Arguments: command.Args,
+			IgnoresPipeSignal: wasPipeSignalIgnored(), ClearsDeathSignal: mechanism == ContainmentSeccomp,
+		},
+		HasUserNamespace: supervisor.hasUserNamespace, TTL: c.TTL, Deadline: c.readDeadline(),
 	})
 
 	stopReaping := ReapOrphans(monitor.Process.Pid, supervisor.Process.Pid)
@@ -143,7 +146,7 @@ func (c Config) runWithMechanism(ctx context.Context, command *exec.Cmd, mechani
 			return result, nil
 		}
 		if state := supervisor.ProcessState; state != nil && state.Sys().(syscall.WaitStatus).Signal() == syscall.SIGSYS {
-			return result, newContainmentError("a system call filter has killed the supervisor")
+			return result, newContainmentError("a system call filter has killed the supervisor, which also needs sched_setattr")
 		}
 		return result, fmt.Errorf("the supervisor ended before the command did: %v", supervisor.ProcessState)
 	}

@@ -1,7 +1,6 @@
 package lockexec
 
 import (
-	"context"
 	"errors"
 	"io"
 	"os"
@@ -14,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/cli/lockexec/lockexectest"
 	"github.com/epochkv/epochkv/internal/clock"
 	"github.com/epochkv/epochkv/internal/clock/clocktest"
 )
@@ -52,22 +52,26 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// getTestContainment returns ContainmentSeccomp, unless this machine denies it.
-var getTestContainment = sync.OnceValue(func() Containment {
-	config := Config{GetDeadline: func() time.Time { return time.Now().Add(time.Hour) }, TTL: time.Hour, Containment: ContainmentSeccomp}
-	if _, err := Run(context.Background(), exec.Command("true"), config); err != nil && strings.Contains(err.Error(), "seccomp: ") {
-		return ContainmentNone
-	}
-	return ContainmentSeccomp
-})
+func newTestConfig(t *testing.T, getDeadline func() time.Time) Config {
+	return Config{GetDeadline: getDeadline, TTL: time.Hour, Containment: Containment(lockexectest.GetContainment(t))}
+}
 
-func newTestConfig(getDeadline func() time.Time) Config {
-	return Config{GetDeadline: getDeadline, TTL: time.Hour, Containment: getTestContainment()}
+func TestRunWithTracing(t *testing.T) {
+	lockexectest.RunWithTracing(t,
+		TestSupervisorKillsCommandAfterSuspend,
+		TestCommandDoesNotStartNearTheDeadline,
+		TestGroupSignalBeforeTheCommandExistsIsForwarded,
+		TestGroupSignalThatKillsAStartingSubprocessSetsTheStatus,
+		TestSupervisorHasItsThreadsBeforeTheCommandStarts,
+		TestQuitSignalThatKillsAStartingSubprocessSetsTheStatus,
+		TestQuitSignalThatEndsTheRuntimeOfASubprocessSetsTheStatus,
+		TestSuspendSignalIsBlockedInAStartingSubprocessButNotInTheCommand,
+	)
 }
 
 func TestSupervisorKillsCommandAfterSuspend(t *testing.T) {
 	deadline := time.Now().Add(time.Hour)
-	config := newTestConfig(func() time.Time { return deadline })
+	config := newTestConfig(t, func() time.Time { return deadline })
 	result, err := Run(t.Context(), exec.Command("sh", "-c", "kill -WINCH $PPID; exec sleep 20"), config)
 	if expected := (Result{Status: GetSignalStatus(syscall.SIGKILL)}); !errors.Is(err, ErrLeaseEnded) || result != expected {
 		t.Errorf("result %+v and error %v, expected %+v and %v", result, err, expected, ErrLeaseEnded)
@@ -77,7 +81,7 @@ func TestSupervisorKillsCommandAfterSuspend(t *testing.T) {
 func TestCommandDoesNotStartNearTheDeadline(t *testing.T) {
 	command, output := exec.Command("echo", "started"), &strings.Builder{}
 	command.Stdout = output
-	config := newTestConfig(func() time.Time { return time.Now().Add(10 * time.Minute) })
+	config := newTestConfig(t, func() time.Time { return time.Now().Add(10 * time.Minute) })
 	if _, err := Run(t.Context(), command, config); !errors.Is(err, ErrLeaseEnded) || output.Len() > 0 {
 		t.Errorf("output %q and error %v, expected none and %v", output, err, ErrLeaseEnded)
 	}
@@ -131,7 +135,7 @@ func TestSlowTraversalDoesNotDelayTheKill(t *testing.T) {
 		return readChildren(pid)
 	}
 	tree := &processTree{commandPID: command.Process.Pid, newChildLister: func() func(int) []int { return listChildren }}
-	s := &supervisor{machine: clock.System, tree: tree}
+	s := &supervisor{machine: clock.System, tree: tree, warnings: newWarningQueue()}
 	s.TTL, s.Deadline = time.Second, clock.System.ReadInstant().Add(time.Second/terminateFraction)
 	s.waitForCommand(nil)
 	if err := tree.killAll(); err != nil || tree.commandStatus.Signal() != syscall.SIGKILL {
@@ -151,7 +155,7 @@ func TestGroupSignalBeforeTheCommandExistsIsForwarded(t *testing.T) {
 		time.Sleep(200 * time.Millisecond) // A preempted handler would report after the start.
 		signals <- syscall.SIGTERM
 	})
-	config := newTestConfig(func() time.Time { signalGroup(); return time.Now().Add(time.Hour) })
+	config := newTestConfig(t, func() time.Time { signalGroup(); return time.Now().Add(time.Hour) })
 	config.Signals = signals
 	if result, err := Run(t.Context(), exec.Command("sleep", "5"), config); err != nil || result.Status != GetSignalStatus(syscall.SIGTERM) {
 		t.Errorf("result %+v and error %v, expected the status of SIGTERM", result, err)
@@ -161,7 +165,7 @@ func TestGroupSignalBeforeTheCommandExistsIsForwarded(t *testing.T) {
 func TestGroupSignalThatKillsAStartingSubprocessSetsTheStatus(t *testing.T) {
 	for _, role := range []string{monitorRole, supervisorRole, starterRole} {
 		t.Setenv(terminatedRoleVariable, role)
-		config := newTestConfig(func() time.Time { return time.Now().Add(time.Hour) })
+		config := newTestConfig(t, func() time.Time { return time.Now().Add(time.Hour) })
 		result, err := Run(t.Context(), exec.Command("true"), config)
 		if expected := (Result{Status: GetSignalStatus(syscall.SIGTERM)}); err != nil || result != expected {
 			t.Errorf("%s: result %+v and error %v, expected %+v", role, result, err, expected)
@@ -172,7 +176,7 @@ func TestGroupSignalThatKillsAStartingSubprocessSetsTheStatus(t *testing.T) {
 func TestSupervisorHasItsThreadsBeforeTheCommandStarts(t *testing.T) {
 	command, output := exec.Command("sh", "-c", "ls /proc/$PPID/task"), &strings.Builder{}
 	command.Stdout = output
-	config := newTestConfig(func() time.Time { return time.Now().Add(time.Hour) })
+	config := newTestConfig(t, func() time.Time { return time.Now().Add(time.Hour) })
 	_, err := Run(t.Context(), command, config)
 	if count := len(strings.Fields(output.String())); err != nil || count <= reservedThreadCount {
 		t.Errorf("%d threads and error %v, expected over %d", count, err, reservedThreadCount)
@@ -180,7 +184,7 @@ func TestSupervisorHasItsThreadsBeforeTheCommandStarts(t *testing.T) {
 }
 
 func TestQuitSignalThatKillsAStartingSubprocessSetsTheStatus(t *testing.T) {
-	config := newTestConfig(func() time.Time { return time.Now().Add(time.Hour) })
+	config := newTestConfig(t, func() time.Time { return time.Now().Add(time.Hour) })
 	t.Chdir(t.TempDir()) // It receives any core dumps.
 	for _, role := range []string{monitorRole, supervisorRole, starterRole} {
 		t.Setenv(quitRoleVariable, role)
@@ -191,7 +195,7 @@ func TestQuitSignalThatKillsAStartingSubprocessSetsTheStatus(t *testing.T) {
 }
 
 func TestQuitSignalThatEndsTheRuntimeOfASubprocessSetsTheStatus(t *testing.T) {
-	config := newTestConfig(func() time.Time { return time.Now().Add(time.Hour) })
+	config := newTestConfig(t, func() time.Time { return time.Now().Add(time.Hour) })
 	for _, role := range []string{monitorRole, supervisorRole, starterRole} {
 		t.Setenv(exitingRoleVariable, role)
 		signals := make(chan os.Signal, 1)
@@ -204,7 +208,7 @@ func TestQuitSignalThatEndsTheRuntimeOfASubprocessSetsTheStatus(t *testing.T) {
 }
 
 func TestSuspendSignalIsBlockedInAStartingSubprocessButNotInTheCommand(t *testing.T) {
-	config := newTestConfig(func() time.Time { return time.Now().Add(time.Hour) })
+	config := newTestConfig(t, func() time.Time { return time.Now().Add(time.Hour) })
 	for expected, run := range map[string]func(*exec.Cmd) error{
 		"0000000000080000": func(command *exec.Cmd) error { return errors.Join(startSubprocess(command), command.Wait()) },
 		"0000000000000000": func(command *exec.Cmd) error { _, err := Run(t.Context(), command, config); return err },

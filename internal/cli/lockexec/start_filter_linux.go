@@ -90,7 +90,12 @@ func installStartFilter() (listener int, _ error) {
 	// SPEC_ALLOW keeps the kernel from slowing the command with mitigations. TSYNC_ESRCH only makes kernels before 5.7
 	// fail, some of which have listeners that cannot continue a call.
 	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH
-	descriptor, _, errorNumber := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
+	// With WAIT_KILLABLE_RECV, which kernels before 5.19 reject, no handled signal ends a wait that the supervisor has noticed.
+	descriptor, _, errorNumber := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER,
+		flags|unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, uintptr(unsafe.Pointer(&program)))
+	if errorNumber == syscall.EINVAL {
+		descriptor, _, errorNumber = unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
+	}
 	if errorNumber != 0 {
 		return noListener, os.NewSyscallError("seccomp", errorNumber)
 	}
@@ -111,7 +116,8 @@ func (g *exitGuard) serveNotifications(listener int) {
 		_, _ = unix.Poll(events, -1) // After EINTR, no event is set.
 		for index, event := range slices.Backward(events[1:]) {
 			if event.Revents != 0 {
-				g.endNestedLock(nestedLocks[index])
+				unix.Close(nestedLocks[index].pidDescriptor)
+				g.endNestedLock(nestedLocks[index].id)
 				nestedLocks = slices.Delete(nestedLocks, index, index+1)
 			}
 		}
@@ -124,11 +130,16 @@ func (g *exitGuard) serveNotifications(listener int) {
 			continue
 		}
 		response := notificationResponse{id: request.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
-		if !request.call.isNestedRegistration() {
+		switch {
+		case request.call.isNestedRequest(registrationLength):
+			if nested, err := g.addNestedLock(int(request.threadID)); err == nil {
+				nestedLocks = append(nestedLocks, nested)
+				response.value, response.flags = int64(nested.id), 0
+			}
+		case request.call.isNestedRequest(killRequestLength):
+			g.endNestedLock(request.call.arguments[0])
+		default:
 			g.handleStart(int(request.threadID), request.call)
-		} else if nested, err := g.addNestedLock(int(request.threadID)); err == nil {
-			nestedLocks = append(nestedLocks, nested)
-			response.value, response.flags = int64(nested.id), 0
 		}
 		callListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response))
 	}
@@ -141,9 +152,7 @@ func (g *exitGuard) handleStart(threadID int, call systemCallData) {
 	}
 	g.addProcess(threadID)
 	if call.number == unix.SYS_SET_TID_ADDRESS {
-		if warning := describeLostPrivilege(threadID); warning != "" {
-			g.warn(warning)
-		}
+		g.warnings.add(privilegeWarning, describeLostPrivilege(threadID))
 	}
 }
 

@@ -1,6 +1,7 @@
 package lockexec
 
 import (
+	"bytes"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -104,10 +105,27 @@ func runStarter(socket *os.File, mechanism Containment) error {
 	if command.IgnoresPipeSignal {
 		signal.Ignore(syscall.SIGPIPE)
 	}
+	if command.ClearsDeathSignal {
+		clearDeathSignal()
+	}
 	err := syscall.Exec(command.Path, command.Arguments, os.Environ())
-	if errors.Is(err, syscall.ENOEXEC) { // Like execvp, it takes the file for a script without "#!".
+	if errors.Is(err, syscall.ENOEXEC) && isText(command.Path) { // Like a shell, it takes the file for a script without "#!".
 		err = syscall.Exec("/bin/sh", append([]string{"sh", "--", command.Path}, command.Arguments[1:]...), os.Environ())
 	}
 	_, err = fmt.Fprintf(socket, "starting %q: %v", command.Path, err)
 	return err
+}
+
+// isText reports whether path is readable, and is no binary by the rule of shells: it has no ELF header, and no NUL at
+// the start of its first line.
+func isText(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	const sampleBytes = 128
+	sample, err := io.ReadAll(io.LimitReader(file, sampleBytes))
+	firstLine, _, _ := bytes.Cut(sample, []byte("\n"))
+	return err == nil && !bytes.HasPrefix(firstLine, []byte("\x7fELF")) && !bytes.Contains(firstLine, []byte{0})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"sync"
 	"syscall"
 	"time"
 
@@ -22,10 +21,10 @@ type supervisor struct {
 	report    reportMessage
 	tree      *processTree
 	// signals delivers those that this process receives.
-	signals <-chan os.Signal
-	// warnings receives at most one text for the user.
-	warnings   chan string
-	warnedOnce sync.Once
+	signals  <-chan os.Signal
+	warnings *warningQueue
+	// guard is nil unless the mechanism is ContainmentSeccomp or ContainmentTrace.
+	guard *exitGuard
 	// These channels are nil until the starter has been told to execute the command.
 	executionResult <-chan string
 	commandExited   <-chan struct{}
@@ -35,7 +34,7 @@ type supervisor struct {
 func runSupervisor(socket io.ReadWriter, mechanism Containment, machine *clock.Machine) error {
 	signals, _ := CatchSignals()
 	reserveThreads()
-	s := &supervisor{mechanism: mechanism, machine: machine, encoder: gob.NewEncoder(socket), warnings: make(chan string, 1)}
+	s := &supervisor{mechanism: mechanism, machine: machine, encoder: gob.NewEncoder(socket), warnings: newWarningQueue()}
 	s.signals = signals
 	decoder := gob.NewDecoder(socket)
 	if err := decoder.Decode(&s.startMessage); errors.Is(err, io.EOF) {
@@ -53,6 +52,9 @@ func runSupervisor(socket io.ReadWriter, mechanism Containment, machine *clock.M
 			cleanupErr = s.tree.killAll()
 		}
 		s.report.WaitStatus = s.tree.commandStatus
+	}
+	if s.guard != nil && cleanupErr == nil {
+		s.guard.close()
 	}
 	if cleanupErr != nil {
 		s.report.CleanupError = cleanupErr.Error()
@@ -90,28 +92,48 @@ func (s *supervisor) runCommand(updates <-chan *updateMessage) error {
 	if err := markNestedProcess(starter.pid, nestedID); err != nil {
 		return deniedError(err.Error())
 	}
-	reaper, err := startReaper(starter.pid, s.mechanism == ContainmentTrace, s.warn)
+	reaper, err := startReaper(starter.pid, s.mechanism == ContainmentTrace, s.warnings)
 	if err != nil {
 		return deniedError(err.Error())
 	}
-	killGuarded := func() {}
 	if s.mechanism == ContainmentSeccomp || s.mechanism == ContainmentTrace {
-		killGuarded = startExitGuard(starter.pid, listener, s.warn)
+		if s.guard, err = newExitGuard(s.warnings); err != nil {
+			reaper.stop()
+			return deniedError(err.Error())
+		}
+		s.guard.start(starter.pid, listener)
+	}
+	// With ContainmentNone the kill is a traversal, which short turns on the CPU would prolong.
+	if s.tree.hasPauses = s.mechanism != ContainmentNone; s.tree.hasPauses {
+		requestShortTimeSlices()
 	}
 	if s.report.HasLeaseEnded = s.machine.GetTimeUntil(s.Deadline) <= s.TTL/terminateFraction; !s.report.HasLeaseEnded {
 		s.executionResult, s.commandExited = starter.execute(s.Command), reaper.done
 		s.report.HasLeaseEnded = s.waitForCommand(updates)
 	}
-	killGuarded()
-	reaper.stop()
+	// The kill that covers all descendants comes first, because this process may soon lose the CPU.
+	switch s.mechanism {
+	case ContainmentSeccomp:
+		s.guard.killAll()
+		go requestNestedKill(nestedID) // It waits while the enclosing supervisor is stopped.
+		reaper.stop()
+	case ContainmentTrace:
+		reaper.stop()
+		s.guard.killAll()
+	case ContainmentNamespace:
+		killNamespace()
+		reaper.stop()
+	default:
+		reaper.stop()
+	}
 	if reaper.commandStatus != nil {
 		s.tree.commandPID, s.tree.commandStatus = 0, *reaper.commandStatus
 		if s.executionResult != nil {
 			s.report.StartError = <-s.executionResult
 		}
 	}
-	if len(s.warnings) > 0 {
-		s.sendReport(reportMessage{Warning: <-s.warnings})
+	for len(s.warnings.texts) > 0 {
+		s.sendReport(reportMessage{Warning: <-s.warnings.texts})
 	}
 	return nil
 }
@@ -131,9 +153,6 @@ func (s *supervisor) reapStarter() error {
 		return nil
 	}
 }
-
-// warn passes the first text to the user.
-func (s *supervisor) warn(text string) { s.warnedOnce.Do(func() { s.warnings <- text }) }
 
 // prepareStarter starts the starter, and then leaves its process group, so that job control does not signal this process.
 func (s *supervisor) prepareStarter(mechanism Containment) (starter *starterProcess, err error) {
@@ -168,11 +187,14 @@ func (s *supervisor) waitForCommand(updates <-chan *updateMessage) (hasLeaseEnde
 	for len(s.signals) > 0 {
 		<-s.signals // It has arrived while this process was in the command's group.
 	}
-	for {
+	// schedulingDelay is the longest time by which this goroutine has run late since the lease's last renewal.
+	var schedulingDelay time.Duration
+	for wakeTime := time.Now(); ; {
+		schedulingDelay = max(schedulingDelay, time.Since(wakeTime))
 		remaining := s.machine.GetTimeUntil(s.Deadline)
 		untilTerminate, untilKill := remaining-s.TTL/terminateFraction, remaining-s.TTL/killFraction
-		if hasLeaseEnded {
-			untilKill -= 2 * sender.getTraversalDuration() // SIGKILL must reach the last descendant in time.
+		if hasLeaseEnded || untilTerminate <= 0 {
+			untilKill -= 2 * max(sender.getTraversalDuration(), schedulingDelay) // SIGKILL must reach the last descendant in time.
 		}
 		switch {
 		case untilKill <= 0:
@@ -186,6 +208,8 @@ func (s *supervisor) waitForCommand(updates <-chan *updateMessage) (hasLeaseEnde
 		if hasLeaseEnded {
 			delay = min(untilKill, s.TTL/resumeFraction) // A traversal in progress shortens untilKill.
 		}
+		delay = min(delay, clock.CheckInterval)
+		wakeTime = time.Now().Add(delay)
 		select {
 		case <-s.commandExited:
 			return hasLeaseEnded || s.machine.GetTimeUntil(s.Deadline) <= s.TTL/killFraction
@@ -194,16 +218,19 @@ func (s *supervisor) waitForCommand(updates <-chan *updateMessage) (hasLeaseEnde
 			s.sendReport(reportMessage{HasStarted: true})
 		case received := <-s.signals:
 			sender.completeGroupSignal(received.(syscall.Signal), true)
-		case warning := <-s.warnings:
+		case warning := <-s.warnings.texts:
 			s.sendReport(reportMessage{Warning: warning})
-		case <-time.After(min(delay, clock.CheckInterval)):
+		case <-time.After(delay):
 		case update := <-updates:
 			if update == nil || update.HasLeaseEnded {
 				return true
 			}
 			sender.forward(*update)
-			if !hasLeaseEnded && s.machine.GetTimeUntil(update.Deadline) > s.machine.GetTimeUntil(s.Deadline) {
+			if extension := s.machine.GetTimeUntil(update.Deadline) - s.machine.GetTimeUntil(s.Deadline); !hasLeaseEnded && extension > 0 {
 				s.Deadline = update.Deadline
+				if extension > s.TTL/killFraction { // Two readings of one deadline also differ slightly.
+					schedulingDelay = 0
+				}
 			}
 		}
 	}

@@ -25,6 +25,8 @@ type processTree struct {
 	group int
 	// newChildLister returns a function for one traversal. Only Linux has one.
 	newChildLister func() func(pid int) []int
+	// hasPauses applies addPauses to the traversals for signals other than SIGKILL.
+	hasPauses bool
 	// unrelatedChildren existed before the tree, as a shell's process substitution does.
 	unrelatedChildren []int
 	// commandPID becomes 0 when that child is reaped, and commandStatus is then set.
