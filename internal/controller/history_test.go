@@ -26,11 +26,8 @@ type history struct {
 	lastCommandIndex uint64
 }
 
-// groupNumber is an index or a term of group.
-type groupNumber struct {
-	group  groupID
-	number uint64
-}
+// groupNumber is an index or a term of the group with generation.
+type groupNumber struct{ generation, number uint64 }
 
 func newHistory() history {
 	return history{digests: map[groupNumber]uint64{}, leaders: map[groupNumber]uint64{}}
@@ -67,7 +64,7 @@ func (r *recordingMachine) record(index, digest uint64) {
 		r.index, r.digest = index, digest
 		return
 	}
-	c, key := r.cluster, groupNumber{getGroupID(r.member.store.state.Membership), index}
+	c, key := r.cluster, groupNumber{r.member.getGroupGeneration(), index}
 	if expected, exists := c.history.digests[key]; exists && expected != digest {
 		c.t.Fatalf("at %v: %s has digest %x at index %d, expected %x", c.now, r.member.config.Name, digest, index, expected)
 	}
@@ -90,7 +87,7 @@ func (r *recordingMachine) SetGroup(isLeader bool, _ string, _ []string) {
 		return
 	}
 	c, term, nonce := r.cluster, r.member.view.term, r.member.config.Nonce
-	key := groupNumber{getGroupID(r.member.store.state.Membership), term}
+	key := groupNumber{r.member.getGroupGeneration(), term}
 	if other, exists := c.history.leaders[key]; exists && other != nonce {
 		c.t.Fatalf("at %v: %s is the second leader of term %d", c.now, r.member.config.Name, term)
 	}

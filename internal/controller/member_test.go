@@ -97,10 +97,13 @@ func TestForeignDataDirectoryIsRejected(t *testing.T) {
 	h.peers = c.peers
 	foreign := newTestCluster(t, 2, 3)
 	foreign.completeOperation(newBootstrapRequest())
+	ownHistory := c.history
+	c.history = newHistory() // The foreign member applies another cluster's log.
 	h.restartWithDisk(foreign.hosts[0].disk.Clone())
 	c.waitUntil("the foreign member's exit", func() bool { return h.member == nil })
 	expectError(t, h.stopError, "but its peers belong to cluster")
 
+	c.history = ownHistory
 	h.restartWithDisk(ownDisk)
 	c.waitForConvergence()
 }

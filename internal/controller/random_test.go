@@ -164,7 +164,7 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 			f.restartStopped(1)
 		}
 		f.heal()
-		return f.now, f.history.digests[groupNumber{getGroupID(f.findLeader().member.store.state.Membership), f.history.lastCommandIndex}]
+		return f.now, f.history.digests[groupNumber{0, f.history.lastCommandIndex}]
 	}
 	firstEnd, firstDigest := run()
 	if end, digest := run(); end != firstEnd || digest != firstDigest {
