@@ -86,7 +86,6 @@ func (l *nodeLog) Flush() {
 
 func (l *nodeLog) handleDurable() {
 	writtenBytes := int(uint64(l.Durable()) - l.markedOffset.Load())
-	l.counters.LogSyncs++
 	if l.hasLostRecords {
 		if writtenBytes > 0 {
 			l.removeDamageFile()
@@ -104,6 +103,7 @@ func (l *nodeLog) publishDurableOffset() {
 	durable := l.Durable()
 	l.config.Marker.Store(restartmarker.Value{Incarnation: uint64(l.incarnation), Offset: uint64(durable)})
 	l.markedOffset.Store(uint64(durable))
+	l.counters.LogSyncs++
 	for _, writer := range l.writers {
 		writer.requestFlushIfDurable()
 	}
