@@ -73,6 +73,8 @@ No run gave a wrong answer. The runs used several commits of this change.
 | `random-datagrams`, `random-replica-reads` | 800 each | None |
 | `random-sessions` | 800 | Eleven clusters waited for a second `bootstrap`, which the simulator now repeats. Seeds 7300306 and 7300706, with TTLs near 115 ms, look like the known acquisition that renews without an end. |
 
+After the fixes of seeds 5302750 and 7100970, 4,575 further seeds all passed: 3,175 of `random`, 425 of `random-rollbacks`, 475 of `random-rollbacks-with-disk-loss`, and 500 of the three other scenarios.
+
 ## Not covered
 
 - **Cluster version 4.** A member of 0.4.0 would skip the doubt, so none is raised. A rollback to images from that version raises one as soon as a node shows version 5.

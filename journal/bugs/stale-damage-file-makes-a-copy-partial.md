@@ -21,6 +21,8 @@ That costs one directory sync before the first acknowledgement, only after damag
 The alternative was to name the handled damage in the checkpoint. New damage beside a stale file must then be told from the old, which needs an ID in the file's content or name.
 Content needs space on a full disk, and release 0.4.0 would miss another name.
 
+At first the counter of syncs rose before the removal. The scenario `double-restart` takes it for a written marker, and so missed its mutant in 2,000 runs.
+
 ## Test
 
 `TestCopyThatWasReportedCurrentAfterDamageStaysWhole` fails each disk operation of the catch-up in turn.
