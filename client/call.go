@@ -34,10 +34,14 @@ type call struct {
 	callback     func(Result, error)
 	onResponse   func(*api.Response, error)
 	borrowsValue bool
-	// resolvedWrite is the write that checkEndedSession has replaced, or nil.
-	resolvedWrite *api.Request
-	done          chan struct{}
-	next          *call
+	// endedWrite is the write whose session checkEndedSession has found ended, or nil.
+	endedWrite *api.Request
+	// hasEndedLease is true if endedWrite has ended a Lease.
+	hasEndedLease bool
+	// startedAt is the time on the driver's clock at which the RESOLVE of endedWrite started.
+	startedAt time.Duration
+	done      chan struct{}
+	next      *call
 }
 
 // callPool is shared by all Clients, because a process can have thousands that are mostly idle.
@@ -83,6 +87,9 @@ func (c *call) start() {
 			c.err = fmt.Errorf("%w: %w", ErrUnavailable, context.DeadlineExceeded)
 		}
 	}
+	if c.endedWrite != nil {
+		c.endReleasedHandles()
+	}
 	if c.err != nil {
 		c.HandleEnd(clientcore.Result{Err: c.err})
 	} else {
@@ -92,12 +99,15 @@ func (c *call) start() {
 
 // HandleEnd implements clientcore.Handler.
 func (c *call) HandleEnd(result clientcore.Result) {
+	if c.endedWrite != nil && c.startReplay(result) {
+		return
+	}
 	c.result = result
 	if result.Err != nil && !c.coreCall.ReturnsOverload {
 		c.result.Err = clientcore.IncludeEarlierCalls(c.coreCall.Request, result)
 	}
-	if c.resolvedWrite != nil {
-		c.result.Err = convertResolution(c.resolvedWrite, c.result)
+	if c.endedWrite != nil {
+		c.result.Err = convertResolution(c.endedWrite, c.result)
 	}
 	if result.Response != nil && latency.ShouldSample() {
 		latency.ClientQueue.Add(c.coreCall.GetQueueDelay())
@@ -153,7 +163,7 @@ func (c *call) wait(ctx context.Context) {
 	c.client.await(ctx, c.done, getRequestError, func(cause error) {
 		c.client.startSubmitted()
 		// A call that frees a lease outlasts that lease's context.
-		if !c.coreCall.HasEndedLease() || !errors.Is(context.Cause(ctx), ErrLeaseReleased) {
+		if !c.coreCall.HasEndedLease() && !c.hasEndedLease || !errors.Is(context.Cause(ctx), ErrLeaseReleased) {
 			c.client.core.Cancel(&c.coreCall, cause)
 		}
 	})
@@ -189,7 +199,7 @@ func (c *call) recycle() clientcore.Result {
 		key = nil
 	}
 	c.request = api.Request{}
-	c.request.Key, c.resolvedWrite = key, nil
+	c.request.Key, c.endedWrite, c.hasEndedLease = key, nil, false
 	c.client, c.key, c.err, c.result, c.callback = nil, "", nil, clientcore.Result{}, nil
 	callPool.Put(c)
 	return result

@@ -90,3 +90,32 @@ func TestOrderedBulkRemovalOfAnExitedProcessFollowsNoLaterWrite(t *testing.T) {
 	expectError(t, getError(cluster.Client.Put(ctx, "{t}delayed", nil, client.IfAbsent())), client.ErrConditionFailed)
 	expectEqual(t, "status of the delayed removal", deliver().GetStatus(), api.Status_STATUS_NEVER_APPLIED)
 }
+
+func TestEndedSessionLeavesItsIdempotencyKeyAndConfirmsNoOtherWrite(t *testing.T) {
+	t.Parallel()
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	put := func(value string, session *client.Session) error {
+		return getError(store.Put(ctx, "k", []byte(value), client.InSession(session), client.WithIdempotencyKey("once")))
+	}
+	first := expectSuccess(store.OpenSession(ctx, "host", client.LeaseOptions{}))(t)
+	expectError(t, first.Close(ctx), nil)
+	expectError(t, put("value", first), client.ErrLeaseLost)
+	second := expectSuccess(store.OpenSession(ctx, "host", client.LeaseOptions{TTL: time.Hour}))(t)
+	expectError(t, put("value", second), nil)
+	expectError(t, second.Close(ctx), nil)
+	expectError(t, put("value", second), nil)
+	expectError(t, put("other", second), client.ErrInvalid)
+}
+
+func TestTransactionInAnEndedSessionEndsItsReleasedHandle(t *testing.T) {
+	t.Parallel()
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	session := expectSuccess(store.OpenSession(ctx, "host", client.LeaseOptions{}))(t)
+	expectError(t, session.Close(ctx), nil)
+	for key, options := range map[string][]client.Option{"{a}": nil, "{b}": {client.WithIdempotencyKey("once")}} {
+		lease := expectSuccess(store.Lock(ctx, key, client.LeaseOptions{TTL: time.Hour}))(t)
+		transaction := client.NewTransaction().Release(key, lease.Token()).PutInSession(key+"idle", nil, session)
+		expectError(t, getError(store.Commit(lease.Context(), transaction, options...)), client.ErrLeaseLost)
+		expectError(t, lease.Err(), client.ErrLeaseReleased)
+	}
+}

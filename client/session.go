@@ -71,13 +71,37 @@ func (c *call) checkEndedSession() {
 	switch {
 	case c.err != nil:
 	case len(request.IdempotencyKey) == 0:
-		c.err = errEndedSession
+		c.endedWrite, c.err = request, errEndedSession
 	default:
-		c.resolvedWrite, c.coreCall.Request = request, &api.Request{
-			Operation: api.Operation_OPERATION_RESOLVE, Key: validation.GetRoutedKey(request),
-			ClusterId: request.ClusterId, IdempotencyKey: request.IdempotencyKey,
-		}
+		c.endedWrite, c.coreCall.Request = request, clientcore.NewKeyResolution(request)
+		c.coreCall.Request.ClusterId = request.ClusterId
 	}
+}
+
+// endReleasedHandles ends the handles that endedWrite releases, as its start would. The caller holds the mutex.
+func (c *call) endReleasedHandles() {
+	c.startedAt, c.hasEndedLease = c.client.now, c.client.core.EndReleasedHandles(c.endedWrite)
+	if c.coreCall.Timeout == 0 { // The end of a handle may cancel the caller's context, which then cannot end the call.
+		c.coreCall.Timeout = c.coreCall.CallerTimeout
+	}
+}
+
+// startReplay sends endedWrite if result, that of its RESOLVE, is a stored outcome. The write then applies nothing, but
+// only it lets the owner reject the idempotency key of a different request.
+func (c *call) startReplay(result clientcore.Result) (isStarted bool) {
+	write := c.endedWrite
+	if !clientcore.IsReplayable(result.Response) || result.Err == nil && write.StartsTTL() {
+		return false
+	}
+	c.endedWrite, c.coreCall.Request, write.ClusterId = nil, write, result.Response.ClusterId
+	if write.SessionToken != 0 { // FindSession gets no proof for an ended session.
+		write.SessionProof = validation.ComputeSessionProof(write.SessionKey, write.SessionToken)
+	}
+	if c.coreCall.Timeout != 0 {
+		c.coreCall.Timeout = max(c.coreCall.Timeout-(c.client.now-c.startedAt), 1)
+	}
+	c.client.core.Start(&c.coreCall)
+	return true
 }
 
 // convertResolution returns the error of write in an ended session, given the result of its RESOLVE.

@@ -5,7 +5,9 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/calls"
+	"github.com/epochkv/epochkv/internal/clientcore/failure"
 	"github.com/epochkv/epochkv/internal/clientcore/flow"
+	"github.com/epochkv/epochkv/internal/validation"
 )
 
 // Call is one operation with all its attempts.
@@ -56,6 +58,27 @@ func (c *Core) FindCall(callID uint64) *Call { return c.calls.FindCall(callID) }
 
 // ListUnresolvedKeys returns the keys with prefix that an unknown write with an idempotency key may still write.
 func (c *Core) ListUnresolvedKeys(prefix string) []string { return c.calls.ListUnresolvedKeys(prefix) }
+
+// EndReleasedHandles ends the handles whose leases request can free, and reports whether there was one. Start does so too.
+func (c *Core) EndReleasedHandles(request *api.Request) bool { return c.leases.ObserveStart(request) }
+
+// NewKeyResolution returns a RESOLVE that ends the calls with the idempotency key of write, and leaves the key to later ones.
+func NewKeyResolution(write *api.Request) *api.Request {
+	resolution := &api.Request{
+		Operation: api.Operation_OPERATION_RESOLVE, Key: validation.GetRoutedKey(write),
+		Scope: write.Scope, IdempotencyKey: write.IdempotencyKey, SeenVersion: write.SeenVersion,
+	}
+	if !write.HasGeneratedKey() { // No other write has a generated key, so its outcome can be final.
+		resolution.ClientId, resolution.Sequence = 1, 1 // Any request ID makes the outcome provisional.
+	}
+	return resolution
+}
+
+// IsReplayable reports whether a RESOLVE's response, which can be nil, is an outcome that a repetition of the write replays.
+func IsReplayable(response *api.Response) bool {
+	return response != nil && failure.IsOutcome(response.Status) &&
+		response.Status != api.Status_STATUS_NEVER_APPLIED && response.Status != api.Status_STATUS_QUOTA_EXCEEDED
+}
 
 // IsRejectedOrder reports whether response, which can be nil, is the rejection of is_ordered by a node of release 0.4.0.
 func IsRejectedOrder(response *api.Response) bool { return calls.IsRejectedOrder(response) }

@@ -81,3 +81,20 @@ func TestOrderedWriteStartsInTheSuccessorOfAPinnedCluster(t *testing.T) {
 	put.IsOrdered = true
 	expectEqual(t, "cluster ID", h.do(put).Response.GetClusterId(), h.ClusterID)
 }
+
+func TestOrderedWriteInDoubtOutlastsAFailoverToRelease040(t *testing.T) {
+	for _, resolved := range []api.Status{api.Status_STATUS_NEVER_APPLIED, api.Status_STATUS_OK} {
+		h, put := newHarness(t, 1, Config{}), newPut("k")
+		h.serveWrites(&api.Response{Status: api.Status_STATUS_IN_DOUBT},
+			&api.Response{Status: api.Status_STATUS_INVALID, Message: "OPERATION_PUT accepts is_ordered only with an idempotency key"},
+			&api.Response{Status: resolved})
+		put.IsOrdered = true
+		expectError(t, h.do(put).Err, nil)
+		sent, isNew := h.GetSent(api.Operation_OPERATION_PUT), resolved == api.Status_STATUS_NEVER_APPLIED
+		expectEqual(t, "resolved sequence", h.GetSent(api.Operation_OPERATION_RESOLVE)[0].Sequence, sent[0].Sequence)
+		expectEqual(t, "is_ordered", sent[2].IsOrdered, isNew)
+		expectEqual(t, "has an idempotency key", len(sent[2].IdempotencyKey) > 0, isNew)
+		expectEqual(t, "has a new request ID", sent[2].Sequence != sent[0].Sequence, isNew)
+		h.expectIdle()
+	}
+}

@@ -190,3 +190,5 @@ def test_interrupted_resume_lease_leaves_the_lease(client, key, monkeypatch):
 def test_required_argument_must_not_be_none(client, call):
     with pytest.raises(epochkv.InvalidError, match="must not be None"):
         call(client)
+    with client.open_session(key + "session") as session:
+        assert write(client, key, session, "second") > live_version

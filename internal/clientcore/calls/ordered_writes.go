@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/failure"
 )
 
 // A client resolves its unknown writes before its next ones, but a process that has exited resolves nothing. So the owner
@@ -28,18 +29,47 @@ func (e *Engine) restartWrite(call *Call, reason error) {
 	e.dispatch(call)
 }
 
-// adaptToEarlierOwner restarts call if response is the rejection of is_ordered by a node of release 0.4.0, which orders
+// adaptToEarlierOwner sends call again after response, the rejection of is_ordered by a node of release 0.4.0, which orders
 // only a write that has CanOverwrite and an idempotency key.
-func (e *Engine) adaptToEarlierOwner(call *Call, response *api.Response) (isRestarted bool) {
-	request := call.Request
-	if !request.IsOrdered || call.hasCallerSeenVersion || !IsRejectedOrder(response) {
-		return false
+func (e *Engine) adaptToEarlierOwner(call *Call, response *api.Response) {
+	switch {
+	case !call.Request.CanOverwrite() || call.IsKeyed():
+		e.retryWithoutOrder(call)
+	case call.isInDoubt:
+		e.resolveBeforeRestart(call, failure.DescribeRejection(call.target.Address, response))
+	default:
+		e.restartWithGeneratedKey(call)
 	}
-	if request.IsOrdered = request.CanOverwrite() && !call.IsKeyed(); request.IsOrdered {
-		request.IdempotencyKey = []byte(api.GeneratedKeyPrefix + rand.Text())
-	}
+}
+
+// retryWithoutOrder keeps the identity of call, so that it gets the outcome of any earlier attempt.
+func (e *Engine) retryWithoutOrder(call *Call) {
+	call.Request.IsOrdered = false
+	e.dispatch(call)
+}
+
+func (e *Engine) restartWithGeneratedKey(call *Call) {
+	call.Request.IdempotencyKey = []byte(api.GeneratedKeyPrefix + rand.Text())
 	e.restartWrite(call, nil)
-	return true
+}
+
+// resolveBeforeRestart gives call a generated key once no attempt with its request ID can apply.
+func (e *Engine) resolveBeforeRestart(call *Call, rejection error) {
+	waiting, resolution := &callSet{}, getWriteID(call.Request).NewResolveRequest()
+	resolution.Scope, call.lastError = call.Request.Scope, rejection
+	e.block(call, waiting)
+	e.Do(resolution, 0, func(result Result) {
+		waiting.visit(func(call *Call) {
+			switch response := result.Response; {
+			case response == nil || !failure.IsOutcome(response.Status):
+				e.fail(call, rejection)
+			case response.Status == api.Status_STATUS_NEVER_APPLIED:
+				e.restartWithGeneratedKey(call)
+			default:
+				e.retryWithoutOrder(call)
+			}
+		})
+	})
 }
 
 // IsRejectedOrder reports whether response, which can be nil, is that rejection.

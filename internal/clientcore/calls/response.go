@@ -66,10 +66,13 @@ func (e *Engine) handleRejection(call *Call, response *api.Response) {
 	case api.Status_STATUS_OUTCOME_EXPIRED:
 		e.handleExpiredOutcome(call, response)
 	default:
-		if call.isWrite && call.isInDoubt {
+		switch {
+		case call.Request.IsOrdered && !call.hasCallerSeenVersion && IsRejectedOrder(response):
+			e.adaptToEarlierOwner(call, response)
+		case call.isWrite && call.isInDoubt:
 			// The rejection covers only this attempt.
 			e.fail(call, failure.DescribeRejection(call.target.Address, response))
-		} else if !e.adaptToEarlierOwner(call, response) {
+		default:
 			e.finish(call, response, failure.GetStatusError(response.Status, response.Message))
 		}
 	}

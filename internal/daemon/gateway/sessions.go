@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/validation"
 )
 
@@ -87,14 +88,11 @@ func (s *service) checkSession(ctx context.Context, scope uint64, key []byte, to
 // resolveInEndedSession returns nil if request will only replay an outcome. Otherwise it ensures that no attempt of
 // request applies, and returns sessionErr.
 func (s *service) resolveInEndedSession(ctx context.Context, request *api.Request, sessionErr error) error {
-	outcome, err := s.backend.TryDo(ctx, &api.Request{
-		Operation: api.Operation_OPERATION_RESOLVE, Key: validation.GetRoutedKey(request),
-		Scope: request.Scope, IdempotencyKey: request.IdempotencyKey, SeenVersion: request.SeenVersion,
-	})
+	outcome, err := s.backend.TryDo(ctx, clientcore.NewKeyResolution(request))
 	switch {
 	case !isDecision(outcome):
 		return err
-	case outcome.Status == api.Status_STATUS_NEVER_APPLIED, outcome.Status == api.Status_STATUS_QUOTA_EXCEEDED:
+	case !clientcore.IsReplayable(outcome):
 		return sessionErr
 	case err == nil && request.Transaction == nil && request.StartsTTL() && !request.HasGeneratedKey():
 		result := toFailure(sessionErr) // The owner may not have removed the lease yet.

@@ -47,6 +47,16 @@ func TestWriteInAnEndedSessionOnlyRepeatsItsOutcome(t *testing.T) {
 	e.expect(200, "live", "GET", "/v1/kv/k", "")
 }
 
+func TestEndedSessionLeavesItsIdempotencyKeyToTheNextOne(t *testing.T) {
+	_, e := startDefaultCluster(t)
+	const acquisition = `{"key": "job", "idempotency_key": "once", "session": "host", "session_token": "%d"}`
+	token := e.acquireLease(&api.AcquireLeaseRequest{Key: "host", IsSession: true})
+	e.expect(200, "", "POST", "/v1/lease/release", fmt.Sprintf(`{"key": "host", "token": "%d"}`, token))
+	e.expect(412, "LEASE_LOST", "POST", "/v1/lease/acquire", fmt.Sprintf(acquisition, token))
+	token = e.acquireLease(&api.AcquireLeaseRequest{Key: "host", IsSession: true})
+	e.expect(200, "", "POST", "/v1/lease/acquire", fmt.Sprintf(acquisition, token))
+}
+
 func TestAttachedAcquisitionNeedsAnIdentity(t *testing.T) {
 	_, e := startDefaultCluster(t)
 	token := e.acquireLease(&api.AcquireLeaseRequest{Key: "host", IsSession: true})
