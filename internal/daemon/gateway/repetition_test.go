@@ -99,7 +99,6 @@ func TestNoRepeatedWriteWithoutAnIdentityReportsAFailure(t *testing.T) {
 	for index, write := range [][3]string{
 		{"POST", "/v1/lease/acquire", `{"key": "KEY/free"}`},
 		{"POST", "/v1/lease/acquire", `{"key": "KEY/free", "permits": 1}`},
-		{"POST", "/v1/lease/renew", `{"key": "KEY", "token": TOKEN, "if_version": TOKEN}`},
 		{"POST", "/v1/lease/release", `{"key": "KEY", "token": TOKEN}`},
 		{"POST", "/v1/lease/transfer", `{"key": "KEY", "token": TOKEN, "successor": "next"}`},
 		{"POST", "/v1/lease/revoke", `{"key": "KEY", "token": TOKEN}`},
@@ -112,6 +111,8 @@ func TestNoRepeatedWriteWithoutAnIdentityReportsAFailure(t *testing.T) {
 		e.expect(200, "", write[0], fill(write[1]), fill(write[2]))
 		e.expect(504, "may be a proxy's repetition", write[0], fill(write[1]), fill(write[2]))
 	}
+	renewal := fmt.Sprintf(`{"key": "job", "token": %d, "if_version": %[1]d}`, e.acquireLease(&api.AcquireLeaseRequest{Key: "job"}))
+	e.expect(200, e.expect(200, "", "POST", "/v1/lease/renew", renewal).body, "POST", "/v1/lease/renew", renewal)
 	e.expect(412, "LEASE_LOST", "DELETE", "/v1/kv/absent?token=1", "")
 	e.expect(504, "may be a proxy's repetition", "DELETE", "/v1/kv/absent?token=1", "", "Via", "1.1 proxy")
 }

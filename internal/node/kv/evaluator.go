@@ -219,7 +219,11 @@ func (e *Evaluator) isExpired(record *tailRecord) bool {
 // write adds the effect of storing or removing record to the entry, and to the tail.
 func (e *Evaluator) write(record *records.Record, event api.EventType) {
 	if record.IsRemoved && record.Key.Space == records.SpaceUser {
-		e.addMark(markWrite, record.Key.Name)
+		kind := markWrite
+		if record.PermitCount != 0 {
+			kind = markHolderWrite
+		}
+		e.addMark(kind, record.Key.Name)
 	}
 	e.entry = appendWriteEffect(e.entry, effectWrite, event, e.stage(record))
 }

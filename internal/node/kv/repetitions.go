@@ -22,6 +22,31 @@ func (e *Evaluator) writeContentOutcome(content outcome) {
 	e.writeOutcome(content, &api.Response{})
 }
 
+// findContentOutcome returns the latest version of content above after and up to through, or 0.
+func (e *Evaluator) findContentOutcome(content outcome, after, through ids.Version) ids.Version {
+	if version := e.pendingOutcomes.findLatest(content.getIdentity(), after, through); version != 0 {
+		return version
+	}
+	return e.store.outcomes.findLatest(content.getIdentity(), after, through)
+}
+
+// replayLatestRenewal replaces the false condition in response, and restarts the TTL, if request is a renewal with the
+// content of its lease's latest write. A holder that has lost that write's answer sends it until the lease would expire.
+// It stores no outcome, because a further attempt can do the same.
+func (e *Evaluator) replayLatestRenewal(request *api.Request, content outcome, response *api.Response) (isReplayed bool) {
+	if request.Operation != api.Operation_OPERATION_LEASE_RENEW || response.Status != api.Status_STATUS_CONDITION_FAILED {
+		return false
+	}
+	var lease tailRecord
+	e.lookUpLease(request.Key, request.Token, &lease)
+	if e.findContentOutcome(content, lease.Version, min(lease.Version+1, e.tailVersion)) != lease.Version+1 {
+		return false
+	}
+	*response = api.Response{Version: uint64(lease.Version), Token: request.Token}
+	e.revalidateLease(request, response)
+	return true
+}
+
 // mayRepeatAppliedWrite reports whether a write with the content of request has applied, and can have caused its failure.
 func (e *Evaluator) mayRepeatAppliedWrite(request *api.Request, content outcome, failure *api.Response) bool {
 	// Each acquisition of one holder has the same content, so only that of a lease that still lasts counts.
@@ -31,6 +56,8 @@ func (e *Evaluator) mayRepeatAppliedWrite(request *api.Request, content outcome,
 		after = max(after, ids.Version(max(condition.Version, condition.Token)))
 	}
 	switch {
+	case request.Operation == api.Operation_OPERATION_LEASE_RENEW && failure.Status == api.Status_STATUS_LEASE_LOST:
+		return false // The holder must learn of its loss, and no effect of a renewal outlasts the lease.
 	case !isAcquisition || failure.HolderCount != 0 && request.PermitCount != 0:
 	case failure.Token == 0:
 		return false
@@ -39,10 +66,7 @@ func (e *Evaluator) mayRepeatAppliedWrite(request *api.Request, content outcome,
 	default:
 		after, through = ids.Version(failure.Token), ids.Version(failure.Token+1)
 	}
-	version := e.pendingOutcomes.findLatest(content.getIdentity(), after, through)
-	if version == 0 {
-		version = e.store.outcomes.findLatest(content.getIdentity(), after, through)
-	}
+	version := e.findContentOutcome(content, after, through)
 	if version == 0 || request.PermitCount == 0 {
 		return version != 0
 	}

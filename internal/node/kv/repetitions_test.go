@@ -3,6 +3,7 @@ package kv
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -92,5 +93,28 @@ func TestRepetitionIsMarkedAfterItsOutcomeHasExpired(t *testing.T) {
 	owner.advanceClock(api.OutcomeRetention)
 	if !owner.sendAnonymously(swap).MayRepeatAppliedWrite {
 		issue.Errorf("the repetition of an applied write reports a false condition")
+	}
+}
+
+func TestRepeatedConditionalRenewalRestartsTheTTLUntilTheLeaseIsLost(t *testing.T) {
+	for _, permitCount := range []uint32{0, 1} {
+		owner, acquisition := newVersion5Owner(t), newPairAcquisition(permitCount)
+		acquisition.TtlMs = 10_000
+		renewal := listPairWrites(owner.call(acquisition, statusOK), "value")["conditional renewal"]
+		first := owner.sendAnonymously(renewal)
+		owner.advanceClock(8 * time.Second)
+		repetition := owner.sendAnonymously(renewal)
+		requireEqual(t, "status", repetition.Status, statusOK)
+		requireEqual(t, "version", repetition.Version, first.Version)
+		requireEqual(t, "TTL", repetition.TtlMs, acquisition.TtlMs)
+		owner.advanceClock(8 * time.Second)
+		owner.call(newPairAcquisition(permitCount), statusLeaseHeld)
+
+		owner.call(&api.Request{Operation: opRenew, Key: renewal.Key, Token: renewal.Token, HasValue: true}, statusOK)
+		requireEqual(t, "status after another write", owner.sendAnonymously(renewal).Status, api.Status_STATUS_CONDITION_FAILED)
+		owner.call(&api.Request{Operation: opRelease, Key: renewal.Key, Token: renewal.Token}, statusOK)
+		failure := owner.sendAnonymously(renewal)
+		requireEqual(t, "status after the release", failure.Status, statusLeaseLost)
+		requireEqual(t, "may_repeat_applied_write", failure.MayRepeatAppliedWrite, false)
 	}
 }

@@ -61,7 +61,11 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 	}
 	isAnonymous := request.Sequence&api.AnonymousSequenceBit != 0 && request.Operation != api.Operation_OPERATION_RESOLVE && e.clusterVersion >= ids.ClusterVersion5
 	if isAnonymous && response.Status != api.Status_STATUS_OK {
-		response.MayRepeatAppliedWrite = e.mayRepeatAppliedWrite(request, getContentOutcome(request, result.routingHash), response)
+		content := getContentOutcome(request, result.routingHash)
+		if e.replayLatestRenewal(request, content, response) {
+			return
+		}
+		response.MayRepeatAppliedWrite = e.mayRepeatAppliedWrite(request, content, response)
 	}
 	if len(e.entry) > 0 || !isFirstAttempt || response.Status == api.Status_STATUS_OK {
 		// Only the ticket tells a removed waiter from a released grant, and a claim's token is not its version.

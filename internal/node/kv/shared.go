@@ -104,7 +104,7 @@ func (e *Evaluator) resumeHandoff(name []byte) {
 // noteHolderRenewal precedes a holder's renewal, which does not change the version of its key.
 func (e *Evaluator) noteHolderRenewal(request *api.Request) {
 	if request.HasValue {
-		e.addMark(markWrite, request.Key)
+		e.addMark(markHolderWrite, request.Key)
 	}
 	e.resumeHandoff(request.Key)
 }

@@ -42,7 +42,17 @@ const (
 	markRenewal
 	// markNamespace is the creation, the update, the deletion or the restore of a namespace, whatever its result.
 	markNamespace
+	// markHolderWrite is markWrite by the holder of a shared key, which does not overtake another's shared acquisition.
+	markHolderWrite
 )
+
+// getJoinKind returns the kind of the marks of the shared acquisitions of holder.
+func getJoinKind(holder []byte) markKind { return markKind(xxh3.Hash(holder)) }
+
+func isSharedAcquisition(request *api.Request) bool {
+	return request.PermitCount != 0 &&
+		(request.Operation == api.Operation_OPERATION_LEASE_ACQUIRE || request.Operation == api.Operation_OPERATION_LOCK_ENQUEUE)
+}
 
 // hashMark returns the index of a mark. A collision can only cause a rejection.
 func hashMark(kind markKind, name []byte) uint64 { return xxh3.HashSeed(name, uint64(kind)) }
@@ -69,8 +79,8 @@ type markTable struct {
 	rotatedAt time.Duration
 	// renewalRuns holds only the leases on which an ordered write has been rejected in the current generation.
 	renewalRuns map[uint64]renewalRun
-	// revocationFloors holds, by hashLease, the lowest seen_version with which a revocation prevails over the writes of its lease.
-	revocationFloors map[uint64]ids.Version
+	// admissionFloors holds the lowest seen_version with which admitAfterRejection admits each write that it has rejected.
+	admissionFloors map[uint64]ids.Version
 }
 
 // newMarkTable returns the table of a new owner of store.
@@ -98,7 +108,7 @@ func (t *markTable) getWriteVersion(name []byte) ids.Version {
 }
 
 func (t *markTable) getMemoryBytes() int {
-	return (len(t.current.versions) + len(t.previous.versions) + len(t.renewalRuns) + len(t.revocationFloors)) * markBytes
+	return (len(t.current.versions) + len(t.previous.versions) + len(t.renewalRuns) + len(t.admissionFloors)) * markBytes
 }
 
 func (t *markTable) rotate(now time.Duration) {
@@ -107,7 +117,7 @@ func (t *markTable) rotate(now time.Duration) {
 
 // makeRoom ends the current generation if it is full.
 func (t *markTable) makeRoom(now time.Duration) {
-	if len(t.current.versions)+len(t.renewalRuns)+len(t.revocationFloors) >= maxGenerationLength || len(t.current.prefixLengths) >= maxPrefixLengthCount {
+	if len(t.current.versions)+len(t.renewalRuns)+len(t.admissionFloors) >= maxGenerationLength || len(t.current.prefixLengths) >= maxPrefixLengthCount {
 		t.rotate(now)
 	}
 }
@@ -155,6 +165,10 @@ func (e *Evaluator) markExecutedWrite(request *api.Request, status api.Status, p
 		}
 	case hasFailed:
 		e.addMark(markWrite, request.Key)
+	case request.Operation == api.Operation_OPERATION_LEASE_REVOKE: // It overtakes a shared acquisition, unlike a release.
+		e.addMark(markWrite, request.Key)
+	case isSharedAcquisition(request):
+		e.addMark(getJoinKind(request.Holder), request.Key)
 	case len(e.marks.renewalRuns) > 0 && isPlainRenewal(request):
 		hash := hashLease(request.Key, request.Token)
 		if run := e.marks.renewalRuns[hash]; run.last == previousVersion {
@@ -195,7 +209,7 @@ func (e *Evaluator) rejectOvertakenWrite(request *api.Request, response *api.Res
 	if lastVersion <= ids.Version(request.SeenVersion) || e.isCertainToFail(request) {
 		return false
 	}
-	if request.Operation == api.Operation_OPERATION_LEASE_REVOKE && request.Token != 0 && e.admitRevocation(request, lastVersion) {
+	if e.admitAfterRejection(request, lastVersion) {
 		return false
 	}
 	if e.dependency = e.tailVersion; lastVersion > e.tailVersion {
@@ -206,23 +220,35 @@ func (e *Evaluator) rejectOvertakenWrite(request *api.Request, response *api.Res
 	return true
 }
 
-// admitRevocation reports whether the overtaken revocation request, which has a token, applies nevertheless. It does if it
-// has begun after the rejection of another, so that a holder which writes in each round trip cannot prevent its revocation.
+// admitAfterRejection reports whether the overtaken request applies nevertheless, because it has begun after the rejection
+// of a like one. That holds for a revocation with a token, which its holder's writes must not prevent, and for a write with
+// if_version, which can apply only if all that have overtaken it have failed.
 // The floor exceeds the seen_version of every rejected attempt, whose duplicates so stay rejected.
-func (e *Evaluator) admitRevocation(request *api.Request, lastVersion ids.Version) bool {
-	hash := hashLease(request.Key, request.Token)
-	if floor, isFound := e.marks.revocationFloors[hash]; isFound {
+func (e *Evaluator) admitAfterRejection(request *api.Request, lastVersion ids.Version) bool {
+	var hash uint64
+	switch {
+	case request.Operation == api.Operation_OPERATION_LEASE_REVOKE && request.Token != 0:
+		hash = hashLease(request.Key, request.Token)
+	case request.IfVersion != 0 && !request.CanUndoRenewal():
+		hash = getFingerprint(request)
+	default:
+		return false
+	}
+	if floor, isFound := e.marks.admissionFloors[hash]; isFound {
 		return ids.Version(request.SeenVersion) >= floor
 	}
-	if e.marks.makeRoom(e.now); e.marks.revocationFloors == nil {
-		e.marks.revocationFloors = map[uint64]ids.Version{}
+	if e.marks.makeRoom(e.now); e.marks.admissionFloors == nil {
+		e.marks.admissionFloors = map[uint64]ids.Version{}
 	}
-	e.marks.revocationFloors[hash] = max(lastVersion, e.tailVersion)
+	e.marks.admissionFloors[hash] = max(lastVersion, e.tailVersion)
 	return false
 }
 
 // findLastConflict returns an upper bound on the version of the last write that request must not overwrite.
 func (e *Evaluator) findLastConflict(request *api.Request) (lastVersion ids.Version) {
+	if isSharedAcquisition(request) {
+		return e.findLastJoinConflict(request)
+	}
 	seenVersion := ids.Version(request.SeenVersion)
 	switch request.Operation {
 	case api.Operation_OPERATION_FENCE_RESET:
@@ -246,6 +272,16 @@ func (e *Evaluator) findLastConflict(request *api.Request) (lastVersion ids.Vers
 	}
 }
 
+// findLastJoinConflict is findLastConflict for a shared acquisition. It ignores the key's other holders, which would starve it.
+func (e *Evaluator) findLastJoinConflict(request *api.Request) ids.Version {
+	lastVersion := max(e.marks.getWriteVersion(request.Key), e.marks.getVersion(getJoinKind(request.Holder), request.Key))
+	var current tailRecord
+	if e.lookUp(records.Key{Name: request.Key}, &current); current.isShared() {
+		return lastVersion
+	}
+	return max(lastVersion, current.Version)
+}
+
 // findLastWrite returns an upper bound on the version of the last write of the key name, or of its holder with token.
 // Unless includesRenewals, it ignores plain renewals: if the lease has changed since seenVersion, it starts a renewalRun for
 // the caller's next write.
@@ -267,6 +303,7 @@ func (e *Evaluator) findLastWrite(name []byte, token uint64, includesRenewals bo
 		}
 		e.marks.renewalRuns[hash] = renewalRun{version, version}
 	}
+	version = max(version, e.marks.getVersion(markHolderWrite, name))
 	return max(version, e.marks.getWriteVersion(name))
 }
 

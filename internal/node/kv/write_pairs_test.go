@@ -230,3 +230,38 @@ func TestRenewalsStarveNoOrderedRevocation(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedWritesStarveNoOrderedSwap(t *testing.T) {
+	for _, name := range []string{"swap", "conditional delete"} {
+		owner := newTestOwner(t)
+		known := owner.put("key", "")
+		startOvertaken := func() *api.Request {
+			write := owner.order(listPairWrites(known, "value")[name])
+			owner.call(listPairWrites(known, "value")["creation"], api.Status_STATUS_CONDITION_FAILED)
+			return write
+		}
+		first := startOvertaken()
+		owner.call(first, statusNeverApplied)
+		second := startOvertaken()
+		owner.call(first, statusNeverApplied)
+		owner.call(second, statusOK)
+	}
+}
+
+func TestOnlyItsOwnHolderOrARevocationOvertakesASharedAcquisition(t *testing.T) {
+	for _, test := range []struct {
+		holder   string
+		ending   api.Operation
+		expected api.Status
+	}{
+		{"other", opRenew, statusOK}, {"other", opRelease, statusOK}, {"other", opRevoke, statusNeverApplied}, {"h", opRelease, statusNeverApplied},
+	} {
+		owner, other := newTestOwner(t), newPairAcquisition(3)
+		owner.put("other", "")
+		late := owner.order(newPairAcquisition(3))
+		other.Holder = []byte(test.holder)
+		token := owner.call(other, statusOK).Token
+		owner.call(&api.Request{Operation: test.ending, Key: other.Key, Token: token, HasValue: test.ending == opRenew}, statusOK)
+		owner.call(late, test.expected)
+	}
+}

@@ -304,11 +304,12 @@ public final class Client implements AutoCloseable {
         });
     }
 
-    /** Fails promise if a session of request has ended, which the owner of its key cannot tell. */
-    private static boolean checkSessions(Request request, Promise<?> promise) {
+    /** Fails promise if a session of request has ended, which the owner of its key cannot tell. Its released handles still end. */
+    private boolean checkSessions(Request request, Promise<?> promise) {
         for (Session session : request.sessions) {
             EpochKvException cause = session.lease.findEndCause();
             if (cause != null) {
+                engine.loop.execute(() -> engine.leases.observeStart(request));
                 promise.obtrudeException(
                         new EpochKvException(ErrorCode.LEASE_LOST, "the session \"" + session.getKey() + "\" has ended", cause));
                 return false;

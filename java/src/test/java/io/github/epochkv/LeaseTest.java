@@ -180,6 +180,16 @@ class LeaseTest extends ClusterTestBase {
     }
 
     @Test
+    void transactionInAnEndedSessionEndsItsReleasedHandle() throws Exception {
+        Lease lease = client.lock(key, LONG_TTL).join();
+        Session session = client.openSession(Cluster.createKey(), LONG_TTL).join();
+        Transaction transaction = new Transaction().release(lease).putInSession(key + "/idle", new byte[1], session);
+        session.close();
+        assertFails(ErrorCode.LEASE_LOST, client.commit(transaction));
+        waitUntil(() -> !lease.isValid());
+    }
+
+    @Test
     void laterHolderFencesAKeyOfAnotherTag() {
         String output = Cluster.createKey();
         Lease first = client.lock(key, LONG_TTL).join();

@@ -1,0 +1,27 @@
+# An ordered read lock or swap starved beside other callers
+
+## Found by
+
+An independent test of the fixes of write order, by a model. No release has it.
+
+## Symptom
+
+At 10 ms from the cluster, 16 of 18 commands timed out: `lease acquire --shared` beside four readers, and `put --if-version` beside four callers whose `if_absent` failed.
+
+## Cause
+
+Both became ordered in this release. Each join or leave changes a shared key's version, and each failed condition is a mark.
+
+## Fix
+
+A write whose `if_version` matches has been overtaken only by failures. It is rejected once, as a [revocation](revocation-starves.md) is, and its next equal write applies. Only that second write can follow its caller's later failure.
+The first attempt dropped the check for swaps, which brought [an earlier bug](late-write-follows-write-without-effect.md) back.
+
+A shared acquisition ignores the other holders: their writes have their own kind of mark, and each join marks its holder's name.
+A revocation still overtakes it. `spec/permit.pml` has neither swaps nor shared keys, so only the test of all pairs of writes checks these rules.
+
+Failures still overtake a transaction, and a delete with a token. Readers with one holder name overtake each other.
+
+## Test
+
+`TestFailedWritesStarveNoOrderedSwap` and `TestOnlyItsOwnHolderOrARevocationOvertakesASharedAcquisition`.
