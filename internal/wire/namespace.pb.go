@@ -746,7 +746,7 @@ type NamespaceScan struct {
 	// limit bounds the keys that are returned, but not those that are counted.
 	Limit       int64 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	OmitsValues bool  `protobuf:"varint,5,opt,name=omits_values,json=omitsValues,proto3" json:"omits_values,omitempty"`
-	// is_by_creation tells that the caller sorts or filters the keys by their create revisions, as etcd's locks and elections do.
+	// is_by_creation tells that the caller sorts or filters the keys by their create or mod revisions, as etcd's locks and elections do.
 	// A lease delay holds back a read with such a scan.
 	IsByCreation  bool `protobuf:"varint,6,opt,name=is_by_creation,json=isByCreation,proto3" json:"is_by_creation,omitempty"`
 	unknownFields protoimpl.UnknownFields

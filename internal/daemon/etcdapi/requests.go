@@ -112,7 +112,7 @@ func convertRange(request *etcdserverpb.RangeRequest) (*wire.NamespaceScan, erro
 	scan := &wire.NamespaceScan{
 		Keys: &wire.KeyRange{Key: request.Key, End: request.RangeEnd}, Revision: request.Revision, Limit: math.MaxInt64,
 		OmitsValues:  request.KeysOnly && request.SortTarget != etcdserverpb.RangeRequest_VALUE,
-		IsByCreation: request.SortTarget == etcdserverpb.RangeRequest_CREATE || request.MinCreateRevision != 0 || request.MaxCreateRevision != 0,
+		IsByCreation: request.SortTarget == etcdserverpb.RangeRequest_CREATE || request.SortTarget == etcdserverpb.RangeRequest_MOD || hasRevisionFilter(request),
 	}
 	if request.CountOnly {
 		scan.Limit = 0

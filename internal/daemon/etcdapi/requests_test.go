@@ -6,12 +6,15 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-func TestRangeByCreateRevisionIsMarkedForTheLeaseDelay(t *testing.T) {
+func TestRangeByRevisionIsMarkedForTheLeaseDelay(t *testing.T) {
 	for request, expected := range map[*etcdserverpb.RangeRequest]bool{
 		{SortTarget: etcdserverpb.RangeRequest_CREATE}: true,
 		{MaxCreateRevision: 5}:                         true,
 		{MinCreateRevision: 5}:                         true,
-		{SortTarget: etcdserverpb.RangeRequest_MOD}:    false,
+		{SortTarget: etcdserverpb.RangeRequest_MOD}:    true,
+		{MaxModRevision: 5}:                            true,
+		{MinModRevision: 5}:                            true,
+		{SortTarget: etcdserverpb.RangeRequest_VALUE}:  false,
 		{Limit: 1}: false,
 	} {
 		request.Key = []byte("lock/")
