@@ -59,11 +59,11 @@ func (s *snapshot) Get(key records.Key) ([]byte, ids.Version) {
 	return nil, 0
 }
 
-func (s *snapshot) Ascend(first records.Key) iter.Seq2[records.Key, []byte] {
+func (s *snapshot) Ascend(first records.Key, endName []byte) iter.Seq2[records.Key, []byte] {
 	return func(yield func(records.Key, []byte) bool) {
 		index, _ := s.findIndex(first)
 		for _, record := range s.stored[index:] {
-			if !yield(getStoredKey(record), record.Value) {
+			if bytes.Compare(record.Key, endName) >= 0 || !yield(getStoredKey(record), record.Value) {
 				return
 			}
 		}

@@ -80,3 +80,22 @@ func TestLargeValuesCountTowardTheWorkOfACall(t *testing.T) {
 	}
 	requireEqual(t, "pages of a watch of another key", fmt.Sprint(nextRevisions), "[17 32 42]")
 }
+
+func TestDeletionsOfDisjointRangesPassNoDeletedKeys(t *testing.T) {
+	const rangeCount, keysPerRange = 128, 10
+	var puts, deletions []*wire.NamespaceOperation
+	for index := rangeCount; index > 0; index-- {
+		keys := &wire.KeyRange{Key: fmt.Appendf(nil, "%03d/", index), End: fmt.Appendf(nil, "%03d0", index)}
+		deletions = append(deletions, &wire.NamespaceOperation{Deletion: &wire.NamespaceDeletion{Keys: keys}})
+		for number := range keysPerRange {
+			puts = append(puts, &wire.NamespaceOperation{Put: &wire.NamespacePut{Key: fmt.Appendf(nil, "%s%d", keys.Key, number)}})
+		}
+	}
+	for _, branches := range [][][]*wire.NamespaceOperation{{puts, deletions}, {slices.Concat(puts, deletions)}} {
+		o := newNamespaceOwner(t)
+		for _, operations := range branches {
+			o.write(&wire.NamespaceWrite{Transaction: newNamespaceTransaction(operations...)}, failureNone)
+		}
+		requireEqual(t, "remaining keys", o.scan(0).Transaction.Results[0].Count, 0)
+	}
+}

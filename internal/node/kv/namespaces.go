@@ -80,7 +80,7 @@ func (t namespaceTable) Get(key records.Key) ([]byte, ids.Version) {
 	return found.Value, found.Version
 }
 
-func (t namespaceTable) Ascend(first records.Key) iter.Seq2[records.Key, []byte] {
+func (t namespaceTable) Ascend(first records.Key, endName []byte) iter.Seq2[records.Key, []byte] {
 	return func(yield func(records.Key, []byte) bool) {
 		yieldIfPresent := func(key records.Key) bool {
 			value, version := t.Get(key)
@@ -91,9 +91,9 @@ func (t namespaceTable) Ascend(first records.Key) iter.Seq2[records.Key, []byte]
 		}
 		inserted := t.e.namespaces.insertedNames.Iter()
 		hasInserted := t.isTail && inserted.Seek(string(first.Name))
-		// yieldInserted yields the pending records below end, or all if it is nil.
+		// yieldInserted yields the pending records below end.
 		yieldInserted := func(end []byte) bool {
-			for ; hasInserted && (end == nil || inserted.Key() <= string(end)); hasInserted = inserted.Next() {
+			for ; hasInserted && inserted.Key() <= string(end); hasInserted = inserted.Next() {
 				if inserted.Key() != string(end) && !yieldIfPresent(records.Key{Space: first.Space, Name: []byte(inserted.Key())}) {
 					return false
 				}
@@ -103,11 +103,14 @@ func (t namespaceTable) Ascend(first records.Key) iter.Seq2[records.Key, []byte]
 		var record records.Record
 		for slot := range t.e.store.table.Ascend(first) {
 			record.MustDecode(t.e.store.table.Get(slot))
+			if bytes.Compare(record.Key.Name, endName) >= 0 {
+				break
+			}
 			if t.isTail && (!yieldInserted(record.Key.Name) || !yieldIfPresent(record.Key)) || !t.isTail && !yield(record.Key, record.Value) {
 				return
 			}
 		}
-		yieldInserted(nil)
+		yieldInserted(endName)
 	}
 }
 

@@ -96,7 +96,7 @@ func (n *namespace) describeLease(id int64, withKeys bool) ([]*wire.NamespaceLea
 }
 
 func (n *namespace) listLeases(firstID int64) (leases []*wire.NamespaceLease, hasMore bool) {
-	for key, encoded := range n.ascend(n.getKey(kindLease, nil, uint64(firstID))) {
+	for key, encoded := range n.ascend(n.getKey(kindLease, nil, uint64(firstID)), nil) {
 		if len(leases) == maxVisitCount {
 			return leases, true
 		}
@@ -114,7 +114,7 @@ func (n *namespace) getAttachmentKey(id int64, key []byte) records.Key {
 // listLeaseKeys returns the keys of the lease with id, in order.
 func (n *namespace) listLeaseKeys(id int64) (keys [][]byte) {
 	prefix := encodeLeaseID(id)
-	for attachment := range n.ascend(n.getAttachmentKey(id, nil)) {
+	for attachment := range n.ascend(n.getAttachmentKey(id, nil), nil) {
 		key, hasPrefix := bytes.CutPrefix(attachment.Name, prefix)
 		if !hasPrefix {
 			break

@@ -19,9 +19,9 @@ import (
 type Table interface {
 	// Get returns the value of key and the version that wrote it, which is 0 if key is absent.
 	Get(key records.Key) ([]byte, ids.Version)
-	// Ascend yields the records of records.SpaceNamespace from first on. No write may occur meanwhile.
+	// Ascend yields the records of records.SpaceNamespace from first on whose names are below endName. No write may occur meanwhile.
 	// Among the uncommitted creations, it has only those of Insert.
-	Ascend(first records.Key) iter.Seq2[records.Key, []byte]
+	Ascend(first records.Key, endName []byte) iter.Seq2[records.Key, []byte]
 	// GetRemainingTime returns the time until the committed record of key expires.
 	GetRemainingTime(key records.Key) time.Duration
 	// Put stores a record. If ttl is not 0, its end leads to a call of Expire.
@@ -144,12 +144,15 @@ func (n *namespace) getKey(recordKind kind, suffix []byte, number uint64) record
 }
 
 // ascend yields the records of one kind from first on, with keys whose names lack the kind and the tag.
-func (n *namespace) ascend(first records.Key) iter.Seq2[records.Key, []byte] {
-	prefix := first.Name[:1+len(n.tag)]
+// Unless end is nil, those names are below it.
+func (n *namespace) ascend(first records.Key, end []byte) iter.Seq2[records.Key, []byte] {
+	endName := n.getKey(kind(first.Name[0]), end, 0).Name
+	if end == nil {
+		endName[len(endName)-1]++ // A tag ends with '}'.
+	}
 	return func(yield func(records.Key, []byte) bool) {
-		for key, value := range n.Ascend(first) {
-			var hasPrefix bool
-			if key.Name, hasPrefix = bytes.CutPrefix(key.Name, prefix); !hasPrefix || !yield(key, value) {
+		for key, value := range n.Ascend(first, endName) {
+			if key.Name = key.Name[1+len(n.tag):]; !yield(key, value) {
 				return
 			}
 		}
@@ -191,8 +194,8 @@ func ListJumpedTags(partition *Partition) (tags [][]byte) {
 // ascendNamespaces yields the namespaces whose heads have the keys from first on.
 func ascendNamespaces(partition *Partition, first records.Key) iter.Seq[*namespace] {
 	return func(yield func(*namespace) bool) {
-		for key := range partition.Ascend(first) {
-			if !IsHead(key.Name) || !yield(openNamespace(partition, getTag(key.Name))) {
+		for key := range partition.Ascend(first, []byte{byte(kindHead) + 1}) {
+			if !yield(openNamespace(partition, getTag(key.Name))) {
 				return
 			}
 		}

@@ -39,10 +39,14 @@ func (n *namespace) ascendIndex(indexKind kind, keys *wire.KeyRange) iter.Seq2[[
 			}
 			return
 		}
+		end := keys.End
+		if keys.IsUnbounded() {
+			end = nil
+		}
 		var last wire.KeyVersion
-		for key, encoded := range n.ascend(n.getKey(indexKind, keys.Key, 0)) {
+		for key, encoded := range n.ascend(n.getKey(indexKind, keys.Key, 0), end) {
 			last = wire.KeyVersion{EarlierSequences: last.EarlierSequences[:0]}
-			if mustDecode(&last, encoded); !keys.Contains(key.Name) || !yield(key.Name, &last) {
+			if mustDecode(&last, encoded); !yield(key.Name, &last) {
 				return
 			}
 		}

@@ -126,7 +126,7 @@ func getRemovalBytes(key records.Key) int { return removalOverheadBytes + len(ke
 func (n *namespace) sweepDeletedNamespace(maxBytes int) (isFinished bool) {
 	var keys []records.Key
 	for _, recordKind := range []kind{kindChange, kindKey, kindTombstone, kindLease, kindLeaseSize, kindAttachment} {
-		for key, value := range n.ascend(n.getKey(recordKind, nil, 0)) {
+		for key, value := range n.ascend(n.getKey(recordKind, nil, 0), nil) {
 			if maxBytes <= 0 {
 				break
 			}
