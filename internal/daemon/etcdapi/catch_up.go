@@ -29,7 +29,9 @@ var errLargeRevision = errors.New("the revision is too large")
 func (s *watchStream) catchUp(ctx context.Context, w *watch) error {
 	defer s.endCatchUpRead()
 	s.mutex.Lock()
-	request := &wire.NamespaceWatch{Keys: w.keys, FirstRevision: w.nextRevision, NamespaceId: s.feed.namespaceID, OmitsPrevious: !w.request.PrevKv}
+	request := &wire.NamespaceWatch{
+		Keys: w.keys, FirstRevision: w.nextRevision, NamespaceId: s.feed.namespaceID, OmitsPrevious: !w.request.PrevKv, AcceptsCompacted: w.wasCurrent,
+	}
 	s.mutex.Unlock()
 	if !s.beginCatchUpRead(ctx, w) {
 		s.resumeCatchUp(w, 0)

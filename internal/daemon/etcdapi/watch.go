@@ -33,6 +33,8 @@ type watch struct {
 	queue                       []*watchEvent
 	// isDue is set while the watch is in stream.due, and isOverflowing while the feed is about to drop its queue.
 	isDue, isOverflowing bool
+	// wasCurrent is set once the feed has dropped the queue of a watch that was not behind. Like the feed, it may then read compacted events.
+	wasCurrent bool
 }
 
 func (w *watch) isBehindLocked() bool { return w.nextRevision < w.queueRevision }
@@ -79,6 +81,7 @@ func (w *watch) takeQueueLocked(maxBytes int) (events []*watchEvent, byteCount i
 
 // dropQueueLocked makes the watch read its events below queueRevision from the owner.
 func (w *watch) dropQueueLocked(queueRevision int64) {
+	w.wasCurrent = w.wasCurrent || !w.isBehindLocked()
 	if events, _ := w.takeQueueLocked(math.MaxInt); !w.isBehindLocked() && len(events) > 0 {
 		w.nextRevision = events[0].getRevision()
 	} else if !w.isBehindLocked() {
