@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/fanout"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -69,7 +67,7 @@ type Handle struct {
 	scope uint64
 	store fanout.Requester
 	// limit is nil unless the Handle comes from WithLimit.
-	limit *semaphore.Weighted
+	limit *weightLimit
 }
 
 // NewHandle returns the Handle of the namespace with name.
@@ -96,11 +94,11 @@ func (h *Handle) call(ctx context.Context, request *api.Request, call encodable)
 		return nil, err
 	}
 	if h.limit != nil {
-		weight := getWeight(call, len(request.Value))
-		if err := h.limit.Acquire(ctx, weight); err != nil {
+		class, weight := h.limit.getClass(request, call), getWeight(call, len(request.Value))
+		if err := h.limit.acquireWeight(ctx, class, weight); err != nil {
 			return nil, fmt.Errorf("namespace %q: waiting for its earlier calls: %w", h.name, err)
 		}
-		defer h.limit.Release(weight)
+		defer h.limit.releaseWeight(class, weight)
 	}
 	response, err := h.store.Do(ctx, request)
 	if err != nil {

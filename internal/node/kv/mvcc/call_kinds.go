@@ -16,8 +16,12 @@ func IsFreeing(call []byte) bool {
 // ReadsQueue reports whether the encoded wire.NamespaceRead can tell a waiter that it holds a lock, or leads an election.
 func ReadsQueue(call []byte) bool {
 	read := new(wire.NamespaceRead)
-	return decodeNestedCall(read, call) == nil &&
-		hasOperation(read.Transaction, func(operation *wire.NamespaceOperation) bool { return operation.Scan.GetIsByCreation() })
+	return decodeNestedCall(read, call) == nil && HasQueueScan(read.Transaction)
+}
+
+// HasQueueScan reports whether any branch of transaction has a scan with IsByCreation.
+func HasQueueScan(transaction *wire.NamespaceTransaction) bool {
+	return hasOperation(transaction, func(operation *wire.NamespaceOperation) bool { return operation.Scan.GetIsByCreation() })
 }
 
 // hasOperation reports whether any branch of transaction, which can be nil, has an operation that matches.
