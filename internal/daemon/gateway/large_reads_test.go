@@ -28,6 +28,8 @@ type largeValueOwner struct {
 	mutex                              sync.Mutex
 	readKeys                           map[string]bool
 	sentCount, sendingCount, peakCount int
+	// limitedCount counts the requests with MaxValueBytes.
+	limitedCount int
 }
 
 func (o *largeValueOwner) TryDo(ctx context.Context, request *api.Request) (*api.Response, error) {
@@ -40,6 +42,9 @@ func (o *largeValueOwner) TryDo(ctx context.Context, request *api.Request) (*api
 		case <-time.After(duration):
 		case <-ctx.Done():
 		}
+	}
+	if request.MaxValueBytes != 0 {
+		o.limitedCount++
 	}
 	wasRead := o.readKeys[string(request.Key)]
 	o.readKeys[string(request.Key)] = true
@@ -58,13 +63,22 @@ func (o *largeValueOwner) TryDo(ctx context.Context, request *api.Request) (*api
 	return &api.Response{Version: 2, Token: 1, Value: o.value}, nil
 }
 
-// runWithLargeValues gives test the context of a call with the default timeout.
-func runWithLargeValues(t *testing.T, test func(*testing.T, context.Context, *service, *largeValueOwner)) {
+type largeValueTest func(*testing.T, context.Context, *service, *largeValueOwner)
+
+// runWithLargeValues runs test at each cluster version from firstVersion on.
+func runWithLargeValues(t *testing.T, firstVersion ids.ClusterVersion, test largeValueTest) {
+	for version := firstVersion; version <= ids.MaxClusterVersion; version++ {
+		t.Run(fmt.Sprint("cluster version ", version), func(t *testing.T) { runAtClusterVersion(t, version, test) })
+	}
+}
+
+// runAtClusterVersion gives test the context of a call with the default timeout.
+func runAtClusterVersion(t *testing.T, version ids.ClusterVersion, test largeValueTest) {
 	synctest.Test(t, func(t *testing.T) {
 		owner := &largeValueOwner{value: make([]byte, api.MaxValueBytes), readKeys: map[string]bool{}}
 		g := New(Config{
 			Backend: owner, Buffers: limiter.NewBuffers(limiter.MinBufferBytes),
-			GetCluster: func() (Cluster, error) { return Cluster{Version: ids.MaxClusterVersion}, nil },
+			GetCluster: func() (Cluster, error) { return Cluster{Version: version}, nil },
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), client.DefaultRequestTimeout)
 		defer cancel()
@@ -85,14 +99,23 @@ func TestOwnerSendsOnlyTheValuesThatHaveRoom(t *testing.T) {
 	for name, read := range map[string]func(context.Context, *service) (any, error){
 		"Get":      func(ctx context.Context, s *service) (any, error) { return s.Get(ctx, get) },
 		"GetLease": func(ctx context.Context, s *service) (any, error) { return s.GetLease(ctx, get) },
-		"Commit":   func(ctx context.Context, s *service) (any, error) { return s.Commit(ctx, transaction) },
 	} {
-		t.Run(name, func(t *testing.T) { checkLargeReads(t, read) })
+		t.Run(name, func(t *testing.T) { checkLargeReads(t, ids.ClusterVersion4, read) })
 	}
+	t.Run("Commit", func(t *testing.T) {
+		checkLargeReads(t, ids.ClusterVersion5, func(ctx context.Context, s *service) (any, error) { return s.Commit(ctx, transaction) })
+	})
+	t.Run("Commit has no max_value_bytes at cluster version 4", func(t *testing.T) {
+		runAtClusterVersion(t, ids.ClusterVersion4, func(t *testing.T, ctx context.Context, s *service, owner *largeValueOwner) {
+			if _, err := s.Commit(ctx, transaction); err != nil || owner.limitedCount != 0 {
+				t.Errorf("error %v after %d requests with max_value_bytes, expected success after none", err, owner.limitedCount)
+			}
+		})
+	})
 }
 
-func checkLargeReads(t *testing.T, read func(context.Context, *service) (any, error)) {
-	runWithLargeValues(t, func(t *testing.T, ctx context.Context, s *service, owner *largeValueOwner) {
+func checkLargeReads(t *testing.T, firstVersion ids.ClusterVersion, read func(context.Context, *service) (any, error)) {
+	runWithLargeValues(t, firstVersion, func(t *testing.T, ctx context.Context, s *service, owner *largeValueOwner) {
 		const readCount, fittingCount, fetchingCount = 200, limiter.MinBufferBytes * 3 / 4 >> 20, maxFetchingBytes >> 20
 		errs := make(chan error, readCount)
 		for range readCount {
@@ -122,7 +145,7 @@ func newBatchOfKeys(prefix string, count int) (requests []*api.GetRequest) {
 }
 
 func TestBatchThatIsTooLargeFetchesNoValue(t *testing.T) {
-	runWithLargeValues(t, func(t *testing.T, ctx context.Context, s *service, owner *largeValueOwner) {
+	runWithLargeValues(t, ids.ClusterVersion4, func(t *testing.T, ctx context.Context, s *service, owner *largeValueOwner) {
 		_, err := s.BatchGet(ctx, &api.BatchGetRequest{Requests: newBatchOfKeys("key", 17)})
 		if !errors.Is(err, client.ErrTooLarge) || owner.sentCount != 0 {
 			t.Errorf("error %v after %d values, expected ErrTooLarge after none", err, owner.sentCount)
@@ -131,7 +154,7 @@ func TestBatchThatIsTooLargeFetchesNoValue(t *testing.T) {
 }
 
 func TestFailingPartitionAndGrowingValueBlockNoLargeRead(t *testing.T) {
-	runWithLargeValues(t, func(t *testing.T, ctx context.Context, s *service, owner *largeValueOwner) {
+	runWithLargeValues(t, ids.ClusterVersion4, func(t *testing.T, ctx context.Context, s *service, owner *largeValueOwner) {
 		requests := append(newBatchOfKeys("failing", 12), append(newBatchOfKeys("key", 2), newBatchOfKeys("growing", 2)...)...)
 		response, err := s.BatchGet(ctx, &api.BatchGetRequest{Requests: requests})
 		if err != nil {

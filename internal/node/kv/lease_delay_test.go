@@ -90,6 +90,12 @@ func TestOnlyShortenLeaseDelayShortensIt(t *testing.T) {
 }
 
 func TestLeaseDelayOfAnAcceptedLossWaitsForItsStart(t *testing.T) {
+	t.Run("cluster version 4", func(t *testing.T) { checkLeaseDelayOfAcceptedLoss(t, ids.ClusterVersion4, statusOK) })
+	t.Run("cluster version 5", func(t *testing.T) { checkLeaseDelayOfAcceptedLoss(t, ids.ClusterVersion5, statusLeaseLost) })
+}
+
+// checkLeaseDelayOfAcceptedLoss expects renewalStatus for a plain lease from before the loss, once the delay has ended.
+func checkLeaseDelayOfAcceptedLoss(t *testing.T, version ids.ClusterVersion, renewalStatus api.Status) {
 	owner := newTestOwner(t)
 	newOpening := func() *api.Request {
 		return &api.Request{Operation: opAcquire, Key: []byte("host"), TtlMs: 3_600_000, IsSession: true, IdempotencyKey: []byte("once")}
@@ -98,7 +104,7 @@ func TestLeaseDelayOfAnAcceptedLossWaitsForItsStart(t *testing.T) {
 	session := owner.call(newOpening(), statusOK)
 	token, versionBeforeLoss := session.Token, session.CommitVersion
 	store := copyStore(t, owner.store, 0, allHashes, false)
-	requireNoError(t, store.Apply(store.AppliedIndex()+1, EncodeAcceptedLoss(1000, 60_000, ids.ClusterVersion4), 0))
+	requireNoError(t, store.Apply(store.AppliedIndex()+1, EncodeAcceptedLoss(1000, 60_000, version), 0))
 	owner = takeOver(t, copyStore(t, store, 0, allHashes, false), 0)
 	start := func(afterVersion uint64, expected api.Status) {
 		owner.call(&api.Request{Operation: api.Operation_OPERATION_START_LEASE_DELAY, AfterVersion: afterVersion}, expected)
@@ -120,7 +126,7 @@ func TestLeaseDelayOfAnAcceptedLossWaitsForItsStart(t *testing.T) {
 	owner.call(&api.Request{Operation: opAcquire, Key: []byte("job")}, statusOK)
 	owner.call(&api.Request{Operation: opRenew, Key: []byte("host"), Token: token}, statusLeaseLost)
 	owner.call(newOpening(), statusLeaseLost)
-	owner.call(&api.Request{Operation: opRenew, Key: []byte("lease"), Token: leaseToken}, statusOK)
+	owner.call(&api.Request{Operation: opRenew, Key: []byte("lease"), Token: leaseToken}, renewalStatus)
 	token = owner.call(&api.Request{Operation: opAcquire, Key: []byte("next host"), IsSession: true}, statusOK).Token
 	owner.call(&api.Request{Operation: opRenew, Key: []byte("next host"), Token: token}, statusOK)
 }
