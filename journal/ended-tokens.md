@@ -17,7 +17,7 @@ They were compared by reasoning. Only the last was built.
 | Reject the tokens below `jumpVersion` | It needs no format. But a test copy's repeated raise would end the lock of the running restore, and an upgrade would end the leases that had survived a loss under 0.4.0. |
 | **Reject the tokens below a `lossVersion`, which only a loss at cluster version 5 sets** | One value of a byte in the entry, and one item in a snapshot |
 
-`lookUpLease` marks the record, so every comparison of a token sees it. The record stays, and keeps others out until it expires or is revoked. A revocation still accepts the token, because `session revoke-all` names it.
+`lookUpLease` marks the record, so every comparison of a token sees it. The record stays, and keeps others out until it expires or is revoked with `--immediate`. A revocation still accepts the token, because `session revoke-all` names it.
 A keep-alive fails likewise for an etcd lease from before the loss.
 
 The rule only removes successes, so the models in `spec/` are unchanged. The mutant `renewal-in-lease-delay` now removes this rule too, since either one stops that renewal.
@@ -29,7 +29,7 @@ They fail for a space, a field or a kind of list that no row has. Reading the co
 
 ## Cost
 
-A holder whose lease is in the surviving copy loses it even with `--lease-delay 0`, and its key is free only after its TTL or `lease revoke`. With a delay that covers the TTL, it lost the lease before too.
+A holder whose lease is in the surviving copy loses it even with `--lease-delay 0`, and its key is free only after its TTL or `lease revoke --immediate`. With a delay that covers the TTL, it lost the lease before too.
 A write on a lease makes one more comparison. Until the cluster has version 5, a loss keeps the tokens.
 
 ## Not covered
