@@ -122,6 +122,8 @@ def test_write_in_an_ended_session_only_repeats_its_outcome(client, key, write_n
         with pytest.raises(epochkv.LeaseLostError):
             write(client, key, session, name)
     assert client.get(key).version == live_version
+    with client.open_session(key + "session") as session:
+        assert write(client, key, session, "second") > live_version
 
 
 @pytest.mark.parametrize(
@@ -190,5 +192,3 @@ def test_interrupted_resume_lease_leaves_the_lease(client, key, monkeypatch):
 def test_required_argument_must_not_be_none(client, call):
     with pytest.raises(epochkv.InvalidError, match="must not be None"):
         call(client)
-    with client.open_session(key + "session") as session:
-        assert write(client, key, session, "second") > live_version
