@@ -98,7 +98,7 @@ func (s *peerSet) get(node ids.Node) *peer {
 func (s *peerSet) update(info *wire.NodeInfo) {
 	p := s.get(ids.Node(info.Node))
 	// A controller that has lost records can send a placeholder, which has no address, and can lack a removal.
-	if p.info == nil || info.Revision > p.info.Revision && !p.info.IsRemoved && (info.Address != "" || info.IsRemoved) {
+	if p.info == nil || info.Revision > p.info.Revision && (info.IsRemoved || !p.info.IsRemoved && info.Address != "") {
 		p.info = info
 		if p.address == "" || ids.Incarnation(info.Incarnation) >= p.incarnation {
 			p.address = info.Address

@@ -174,7 +174,11 @@ func (o *owner) tallyReplies(epoch *wire.EpochInfo, isLost func(ids.Node) bool) 
 func (c *Copy) hasSealedPendingMoves() bool {
 	o := c.owner
 	return !slices.ContainsFunc(o.adoption.pendingMoves, func(move *wire.EpochInfo) bool {
-		tally := o.tallyReplies(move, c.config.Peers.IsRemoved)
+		// A member whose removal is adopted can have left in an epoch that the controller has lost.
+		awaitsAdopted := o.isInDoubt(move) && !o.epoch.AcceptsLoss
+		tally := o.tallyReplies(move, func(node ids.Node) bool {
+			return c.config.Peers.IsRemoved(node) && (!awaitsAdopted || !c.config.Peers.IsRemovalAdopted(node))
+		})
 		// No copy is current before a partition's first epoch.
 		hasQuorum := tally.currentCount >= quorumSize || o.previous == nil && !o.isInDoubt(move) && tally.replyCount >= quorumSize
 		// Two removed members can have left in later epochs, if the controller has lost changes.

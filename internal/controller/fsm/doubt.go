@@ -19,17 +19,7 @@ func (m *Machine) EncodeDoubt() []byte {
 }
 
 // PermitPlacement executes a bootstrap on the leader. It returns false until the first placement needs no further one.
-func (m *Machine) PermitPlacement() bool {
-	if !m.needsBootstrap() {
-		return true
-	}
-	m.leader.planner.Proposer.GetCommand().PermitsPlacement = true
-	return false
-}
-
-func (c *core) needsBootstrap() bool {
-	return c.AwaitsBootstrap && c.Partitions.Len() == 0 && !c.Identity.IsRecovered()
-}
+func (m *Machine) PermitPlacement() bool { return m.leader.planner.Proposer.PermitPlacement() }
 
 // describeBootstrapCommand returns the command that has created the cluster.
 func (c *core) describeBootstrapCommand() string {

@@ -97,6 +97,7 @@ func newUnstartedCluster(t testing.TB, shape clusterShape) *modelCluster {
 	identity.InitialVersion = cmp.Or(shape.version, ids.MaxClusterVersion)
 	c.leader, c.follower = c.newMachine(identity, shape.policy), c.newMachine(identity, shape.policy)
 	c.leader.SetGroup(true, "leader", nil)
+	c.leader.PermitPlacement()
 	c.addNodes(shape.nodeCount, shape.rackCount)
 	t.Cleanup(c.checkFollower)
 	return c

@@ -196,10 +196,12 @@ func (a *adminHandler) checkWorkingNodes(n *state.Node) error {
 
 func (a *adminHandler) removeNode(n *state.Node, request *wire.RemoveNodeRequest) error {
 	switch {
-	case n.Info.IsRemoved:
+	case n.Info.IsRemoved && (!request.IsLost || !a.CanConfirmRemoval(n)):
 		return nil
 	case a.planner.GetPlanning(n).IsProposed:
 		return planner.ErrNotYet
+	case n.Info.IsRemoved:
+		return a.proposer.ProposeNodeChange(n, &wire.NodeChange{IsRemoved: true, IsLost: true})
 	case request.IsLost:
 		if err := a.checkLosable(n, request.IsForced); err != nil {
 			return err

@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -87,7 +88,7 @@ func (s *statusReporter) listProblems(unhealthy []health.Partition, zones []*wir
 	if s.LacksPartitions() {
 		list.add(nil, "map_incomplete", "the controller has lost the records of some partitions, and no node with a copy has reported yet",
 			"start the nodes that are down, with the present --controllers")
-	} else if s.needsBootstrap() {
+	} else if s.planner.Proposer.NeedsBootstrap() {
 		list.add(nil, "not_placed", "the controller has no partitions, and cannot prove that it has never placed any",
 			"if the cluster has served, start its nodes; only if it is new, run `"+s.describeBootstrapCommand()+"` again")
 	} else if requiredCount := s.GetRequiredNodeCount(); s.Partitions.Len() == 0 {
@@ -127,6 +128,7 @@ func (s *statusReporter) addOutage(list *problemList, p *state.Partition) {
 	for index, member := range absent {
 		names[index] = member.Info.Name
 	}
+	unconfirmed := slices.DeleteFunc(s.health.ListSealedNodes(p), func(n *state.Node) bool { return !s.IsRemovalUnconfirmed(p, n) })
 	switch {
 	case p.IsRolledBack:
 		list.add(p, "partition_rolled_back", "frozen by release 0.3.0, whose controller lost a committed split or move",
@@ -141,6 +143,11 @@ func (s *statusReporter) addOutage(list *problemList, p *state.Partition) {
 		list.add(p, "partition_waiting",
 			fmt.Sprintf("not serving: too few current copies without %s", strings.Join(names, " and ")),
 			s.describeRemedy(absent[0]))
+	case len(unconfirmed) > 0 && (p.Info.Active == nil || !s.health.IsLossUnconfirmed(p)):
+		list.add(p, "partition_waiting",
+			fmt.Sprintf("not serving: %s was removed, and the controller may have lost its replacement", unconfirmed[0].Info.Name),
+			"start every node that is down, and repair the network; only if no other node has a copy, run "+
+				fmt.Sprintf("`epochkv node remove %s --lost`", unconfirmed[0].Info.Name))
 	case s.health.IsLossUnconfirmed(p):
 		list.add(p, "partition_waiting", "not serving: two of its members were removed, and the controller may have lost their replacement",
 			"start every node that is down, and repair the network; only if no other node has a copy, run "+

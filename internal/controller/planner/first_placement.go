@@ -5,13 +5,31 @@ import (
 
 	"github.com/epochkv/epochkv/internal/controller/placement"
 	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
+// NeedsBootstrap reports whether the first placement waits for a bootstrap. Below cluster version 5 no election proves
+// that the controller has never placed partitions, so each leader needs one in its own term.
+func (b *Proposer) NeedsBootstrap() bool {
+	return b.Partitions.Len() == 0 && !b.Identity.IsRecovered() &&
+		(b.AwaitsBootstrap || b.ClusterVersion < ids.ClusterVersion5 && !b.hasBootstrapInTerm)
+}
+
+// PermitPlacement executes a bootstrap. It returns false until the first placement needs no further one.
+func (b *Proposer) PermitPlacement() bool {
+	if b.hasBootstrapInTerm = true; !b.NeedsBootstrap() {
+		return true
+	}
+	b.GetCommand().PermitsPlacement = true
+	return false
+}
+
 // placeFirstTime proposes the first epoch of every root partition, in one command, once enough nodes have registered.
+// It waits for a proposed version change, whose doubt would void that command.
 func (r *balancer) placeFirstTime() {
-	if r.Identity.IsRecovered() || r.AwaitsBootstrap || r.Partitions.Len() > 0 || r.isPlacementProposed ||
-		r.CountMissingNodes() > 0 || !r.areNodesEmpty() {
+	if r.Identity.IsRecovered() || r.proposer.NeedsBootstrap() || r.Partitions.Len() > 0 || r.isPlacementProposed ||
+		r.proposer.IsVersionProposed || r.CountMissingNodes() > 0 || !r.areNodesEmpty() {
 		return
 	}
 	r.isPlacementProposed = true

@@ -16,6 +16,8 @@ type Proposer struct {
 	// Command is nil while there is nothing to propose.
 	Command           *wire.Command
 	IsVersionProposed bool
+	// hasBootstrapInTerm is set once this leader has executed a bootstrap.
+	hasBootstrapInTerm bool
 	// proposedAdoptions holds the highest epoch whose adoption this leader has proposed.
 	proposedAdoptions map[adoptionKey]uint64
 	// hasSeenLostActivation is set once a report has shown that the map lacks one.

@@ -39,7 +39,11 @@ func (s *SuccessorSelector) ChooseRecoveryEpoch(p *state.Partition, failed *stat
 // all but one of the lost ones or, before the first activation, every lost one and, outside a doubt, every silent one.
 func (s *SuccessorSelector) chooseRecoveryMembers(p *state.Partition) []uint32 {
 	members := slices.Clone(p.GetServingEpoch().Members)
-	isGone, toleratedCount := s.IsRemoved, state.CountIf(p.Info.Active != nil)
+	toleratedCount := state.CountIf(p.Info.Active != nil)
+	// Before the first activation, the seal awaits only the members of the new epoch.
+	isGone := func(id uint32) bool {
+		return s.IsRemoved(id) && (p.Info.Active != nil || !s.IsRemovalUnconfirmed(p, s.GetNode(id)))
+	}
 	// Only a member can show that the controller has lost the first activation.
 	if p.Info.Active == nil && !s.IsInDoubt(p) &&
 		slices.ContainsFunc(members, func(id uint32) bool { return s.health.HasRecentReport(s.GetNode(id)) }) {
@@ -129,7 +133,7 @@ func (s *SuccessorSelector) canSeal(p *state.Partition, owner *state.Node, accep
 	replyCount, copyCount, remainingCopyCount, currentCount, lostCount, hasEveryCommit := 0, 0, 0, 0, 0, false
 	for _, id := range active.Members {
 		member := s.GetNode(id)
-		lostCount += state.CountIf(member.Info.IsRemoved)
+		lostCount += state.CountIf(s.IsLostForSeal(p, member, acceptsLoss))
 		reply := s.predictSealReply(p, owner, member)
 		if reply == nil {
 			continue
@@ -145,19 +149,19 @@ func (s *SuccessorSelector) canSeal(p *state.Partition, owner *state.Node, accep
 	hasAllReplies := replyCount+lostCount == placement.CopyCount
 	hasEveryCommit = hasEveryCommit || max(currentCount, remainingCopyCount) >= health.QuorumSize ||
 		hasAllReplies && (copyCount >= health.QuorumSize || acceptsLoss)
-	return hasEveryCommit && (replyCount >= health.QuorumSize || hasAllReplies) && s.canSealPendingMoves(p, owner) &&
+	return hasEveryCommit && (replyCount >= health.QuorumSize || hasAllReplies) && s.canSealPendingMoves(p, owner, acceptsLoss) &&
 		(acceptsLoss || !s.health.IsLossUnconfirmed(p))
 }
 
 // canSealPendingMoves predicts whether owner gets two current replies, or all, from the members of each pending move of p.
-func (s *SuccessorSelector) canSealPendingMoves(p *state.Partition, owner *state.Node) bool {
+func (s *SuccessorSelector) canSealPendingMoves(p *state.Partition, owner *state.Node, acceptsLoss bool) bool {
 	moves := s.health.ListPendingMoves(p, func(n *state.Node) bool { return s.health.HasRecentReport(n) && s.mayReply(p, owner, n) })
 	return !slices.ContainsFunc(moves, func(move *wire.EpochInfo) bool {
 		currentCount, isAwaitingReply := 0, false
 		for _, id := range move.Members {
 			if n := s.FindNode(id); n != nil && s.mayReply(p, owner, n) {
 				currentCount += state.CountIf(s.health.IsSilent(n) || s.health.FindCopy(n, p).GetIsCurrent())
-			} else if n == nil || !n.Info.IsRemoved {
+			} else if n == nil || !s.IsLostForSeal(p, n, acceptsLoss) {
 				isAwaitingReply = true
 			}
 		}

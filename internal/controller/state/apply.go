@@ -169,7 +169,7 @@ func (s *State) setPlan(p *Partition, plan *wire.Plan) {
 func (s *State) applyBegin(p *Partition, change *wire.PartitionChange) {
 	target := change.Begin
 	for _, id := range slices.Concat(target.Members, p.Info.Active.GetMembers()) {
-		if s.GetNode(id).Info.IsRemoved && !slices.Contains(target.LostNodes, id) {
+		if s.IsLostForSeal(p, s.GetNode(id), target.AcceptsLoss) && !slices.Contains(target.LostNodes, id) {
 			target.LostNodes = append(target.LostNodes, id)
 		}
 	}

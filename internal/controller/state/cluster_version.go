@@ -30,6 +30,10 @@ func (s *State) applyVersionChange(change *wire.VersionChange) {
 	s.ClusterVersion = max(previous, ids.ClusterVersion(change.ClusterVersion))
 	if previous < ids.ClusterVersion5 && s.ClusterVersion >= ids.ClusterVersion5 {
 		s.publishEarlierNodeChanges()
+		// No election below version 5 has proven that the map is empty because the cluster is new.
+		if s.Partitions.Len() == 0 {
+			s.raiseDoubt()
+		}
 	}
 	s.observer.OnClusterVersionRaised()
 }

@@ -18,9 +18,22 @@ func (s *State) IsForeignPlacement(placement uint64) bool {
 	return s.Partitions.Len() > 0 && placement != s.Placement
 }
 
+// IsRemovalUnconfirmed reports whether p is in doubt, and the controller has the removal of n only from a node. n can then
+// have left p in an epoch that the controller has lost, so a seal awaits it until an operator declares it lost.
+func (s *State) IsRemovalUnconfirmed(p *Partition, n *Node) bool {
+	return n.Info.IsRemovalAdopted && s.IsInDoubt(p)
+}
+
+// IsLostForSeal reports whether a seal of p needs no reply from n.
+func (s *State) IsLostForSeal(p *Partition, n *Node, acceptsLoss bool) bool {
+	return n.Info.IsRemoved && (acceptsLoss || !s.IsRemovalUnconfirmed(p, n))
+}
+
+func (s *State) raiseDoubt() { s.Doubt, s.AwaitsBootstrap = s.Revision, true }
+
 func (s *State) applyDoubt(command *wire.Command) {
 	if command.RaisesDoubt {
-		s.Doubt, s.AwaitsBootstrap = s.Revision, true
+		s.raiseDoubt()
 	}
 	if command.PermitsPlacement {
 		s.AwaitsBootstrap = false

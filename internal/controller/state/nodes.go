@@ -13,6 +13,10 @@ func (s *State) applyNodeChange(change *wire.NodeChange) {
 	s.observer.OnNodeChangeCommitted(n)
 	startsDrain := change.IsDraining && !n.IsDraining
 	switch {
+	case change.IsLost && s.CanConfirmRemoval(n):
+		n.Info.IsRemovalAdopted = false
+		s.publishNode(n)
+		return
 	case n.Info.IsRemoved || n.Info.Incarnation != change.Incarnation:
 		return
 	case change.IsRemoved && !change.IsLost && len(n.Partitions) > 0:

@@ -104,6 +104,10 @@ func (s *State) HasUnconfirmedLoss(epoch *wire.EpochInfo) bool {
 	return removedCount > 1 && (hasAdoptedRemoval || epoch.Doubt != s.Doubt)
 }
 
+// CanConfirmRemoval reports whether a declaration of loss would replace the adopted removal of n.
+// Without a doubt nothing awaits one, and a member of release 0.4.0 would skip it.
+func (s *State) CanConfirmRemoval(n *Node) bool { return n.Info.IsRemovalAdopted && s.Doubt != 0 }
+
 // adoptDrain continues or ends a drain as in stored, which can be nil, if that is the later change.
 func (n *Node) adoptDrain(stored *wire.NodeInfo) {
 	if stored.GetDrainRevision() > n.Info.DrainRevision {
