@@ -144,6 +144,7 @@ func TestIncarnationIsNotRepeatedAlthoughNoNodeShowsTheLoss(t *testing.T) {
 func TestNodeWithAnEmptyDiskKeepsItsIDFromClusterVersion3(t *testing.T) {
 	c := newRegisteredVersion3Cluster(t, 3)
 	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "every process is upgraded")
+	c.leader.PermitPlacement()
 	c.run(5 * time.Second)
 	emptied, id := c.nodes[0], c.nodes[0].id
 	c.recoverController()
