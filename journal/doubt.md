@@ -41,6 +41,7 @@ The machine becomes the leader only once the doubt is applied. So no code in the
 ## Wrong guesses
 
 - I let the leader activate an epoch that had been prepared before the doubt, as the first model did. The search with lost nodes found that it then commits with an acknowledgement of a node that has since been declared lost, after a later epoch has sealed without it.
+- I counted a removal that the leader had adopted as a declaration of loss. [Two stale copies then sealed](bugs/adopted-removal-counts-as-reply.md).
 - A bootstrap raises a doubt like any start without markers. A member that joined late could raise a second one with its first vote, after `bootstrap` had returned, and the placement would wait for ever. `bootstrap` now waits for the followers' proofs.
 - The first model of the nodes let each learn the doubt in a step of its own, and had not ended at 2 GB. Learning it only when a seal needs it covers the same histories in 1,432,822 states.
 - The first random scenario with a lost disk passed 200 seeds without any doubt, because queued messages told the former owner of its successor. With those dropped, and the other nodes hidden, 7 of 25 fail.
@@ -77,7 +78,8 @@ After the fixes of seeds 5302750 and 7100970, 4,575 further seeds all passed: 3,
 
 ## Not covered
 
-- **Cluster version 4.** A member of 0.4.0 would skip the doubt, so none is raised. A rollback to images from that version raises one as soon as a node shows version 5.
+- **Cluster version 4.** A member of 0.4.0 would skip the doubt, so none is raised. A rollback to images from that version raises one as soon as a node shows version 5, which [can be too late](bugs/images-of-version-4-raise-a-late-doubt.md).
+  The [first placement](bugs/upgraded-cluster-is-placed-again.md) has a rule of its own there.
 - **Members that return with their markers, or a leader that is paused throughout the others' rollback.** Both are processes that have outlived their history.
 - **A node that was declared lost and never stopped,** after a rollback of that declaration. It is `current`, and nothing that it or the controller has shows otherwise.
 - **All three members of an epoch, declared lost, return after such a rollback.** They and the controller then have the disks of a power loss of all machines, which must serve.
