@@ -20,7 +20,9 @@ In doubt, a member whose removal is adopted is awaited, in the active epoch, in 
 `node remove --lost` replaces the adopted removal by a declaration, and `accept-loss` overrides it. `status` names the command.
 
 An adopted `--lost` is treated alike: that node too can have been replaced before it was declared lost. So if it had not been replaced, and the two others restart in doubt, the operator must repeat the declaration.
-An exception for a node that the active epoch itself lists as lost would avoid some of those waits. It was not modelled, and is left out.
+A node that the active epoch itself lists as lost is not awaited. It has had no part in that epoch, so every later seal has needed both other members.
+The record is then that of an image from just after the activation, whose declaration counts anyway. This exception is argued, and not modelled.
+Without it, `TestNodesWhoseDeclarationOfLossIsUndoneDoNotServe` waited for a second declaration.
 
 ## Test
 

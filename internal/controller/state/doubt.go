@@ -1,6 +1,10 @@
 package state
 
-import "github.com/epochkv/epochkv/internal/wire"
+import (
+	"slices"
+
+	"github.com/epochkv/epochkv/internal/wire"
+)
 
 // After a doubt, any record can lack changes. A partition is in doubt until an epoch that has begun since is active.
 // See journal/doubt.md.
@@ -20,8 +24,9 @@ func (s *State) IsForeignPlacement(placement uint64) bool {
 
 // IsRemovalUnconfirmed reports whether p is in doubt, and the controller has the removal of n only from a node. n can then
 // have left p in an epoch that the controller has lost, so a seal awaits it until an operator declares it lost.
+// An active epoch that has begun after the removal confirms it, since n has had no part in that epoch.
 func (s *State) IsRemovalUnconfirmed(p *Partition, n *Node) bool {
-	return n.Info.IsRemovalAdopted && s.IsInDoubt(p)
+	return n.Info.IsRemovalAdopted && s.IsInDoubt(p) && !slices.Contains(p.Info.Active.GetLostNodes(), n.Info.Node)
 }
 
 // IsLostForSeal reports whether a seal of p needs no reply from n.
