@@ -28,3 +28,4 @@ Without it, `TestNodesWhoseDeclarationOfLossIsUndoneDoNotServe` waited for a sec
 
 `TestAdoptedRemovalDoesNotLetTwoStaleCopiesSeal`, `TestAdoptedRemovalDoesNotCompleteTheSealOfAPendingMove`, `TestPartitionServesOnceAnAdoptedRemovalIsDeclaredAgain`.
 In `spec/rollback.pml`, `REMOVAL` passes in 2,248,448 states, and `MUTANT_ADOPTED_REMOVAL_COUNTS_AS_REPLY` fails. The first epoch has no test of its own.
+The two scenarios of random rollbacks passed 250 new seeds each before that exception, and 100 each with it.
