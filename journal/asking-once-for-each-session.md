@@ -16,7 +16,7 @@ One question for each session needs a way from the answer to the records. Only t
 | A list of slots that is rebuilt periodically | The periodic scan remains, and the next owner on the same store inherits late deadlines without the list. |
 | **The deadline names the session's set, and the set lists groups of 128 slots** | A write overwrites the deadline, and so leaves the set at no cost. A stale group is harmless, and is pruned when the list doubles. |
 
-A suspended record is examined once for each write and owner. `ResetDue` and renumbering make it due again, because no set covers it then.
+A suspended record is examined once for each attachment and owner ([not for each write](bugs/busy-attached-lease-outlives-session.md)). `ResetDue` and renumbering make it due again, because no set covers it then.
 Resuming a record can only cause another look at its session, so a stale or colliding set cannot end a lease.
 
 ## A new owner of the session

@@ -79,12 +79,15 @@ func (e *Evaluator) writeEvictions() {
 
 // expire removes the record in a slot of the store if its deadline has passed and it is still the tail's.
 // If a write to it is pending, applying that write makes CollectDue consider the slot again.
+// A pending write that keeps the record's session postpones nothing, as such a write can be pending at all times.
 func (e *Evaluator) expire(slot records.Slot) {
 	if e.store.table.GetDeadline(slot) > e.now-e.expiryMargin {
 		return
 	}
 	var current tailRecord
-	if e.lookUp(records.DecodeKey(e.store.table.Get(slot)), &current); current.slot != slot {
+	stored := e.store.table.Get(slot)
+	e.lookUp(records.DecodeKey(stored), &current)
+	if current.slot != slot && (current.Version > e.tailVersion || !keepsSession(&current.Record, stored)) {
 		return
 	}
 	entryBytes := len(e.entry)
@@ -96,7 +99,7 @@ func (e *Evaluator) expire(slot records.Slot) {
 		e.resumeHandoff(current.Key.Name)
 	case isRetained(current.Key, e.store.table.GetDeadline(slot)):
 		e.expireRetained(&current.Record)
-	case isAttached(&current.Record) && !e.hasSessionEnded(&current):
+	case isAttached(&current.Record) && !e.hasSessionEnded(&current, slot):
 	case !e.prepareHandoffs(current.Key.Name):
 		e.due = append(e.due, slot)
 		return

@@ -64,6 +64,16 @@ func isAttached(record *records.Record) bool {
 	return record.SessionToken != 0 && (record.Key.Space == records.SpaceUser || isHolderKey(record.Key)) && !isUnrenewedGrant(record)
 }
 
+// keepsSession reports whether record and the encoded record old are attached to the same session.
+func keepsSession(record *records.Record, old []byte) bool {
+	if !isAttached(record) {
+		return false
+	}
+	var oldRecord records.Record
+	oldRecord.MustDecode(old)
+	return isAttached(&oldRecord) && oldRecord.SessionToken == record.SessionToken && bytes.Equal(oldRecord.SessionKey, record.SessionKey)
+}
+
 // TakeSessionChecks removes and visits up to maxCount questions and answers, and returns their number.
 // The answers tell of sessions that have ended since AnswerSessionCheck.
 func (e *Evaluator) TakeSessionChecks(maxCount int, visit func(SessionCheck)) (count int) {

@@ -240,8 +240,9 @@ func (s *Store) applyEffect(applied *effect, now time.Duration) {
 func (s *Store) applyTTLRestart(key records.Key, now time.Duration) {
 	if slot, encoded := s.table.Find(key); slot != records.NoSlot {
 		var lease records.Record
-		lease.MustDecode(encoded)
-		s.table.SetDeadline(slot, getDeadline(&lease, now))
+		if lease.MustDecode(encoded); !isAttached(&lease) {
+			s.table.SetDeadline(slot, getDeadline(&lease, now))
+		}
 	}
 }
 
@@ -275,6 +276,8 @@ func (s *Store) applyWrite(write *effect, now time.Duration) {
 		}
 		if write.event == api.EventType_EVENT_TYPE_PUT && record.TTLMs != 0 && !isAttached(record) {
 			deadline = s.table.GetDeadline(slot) // a put under a lease is no renewal
+		} else if keepsSession(record, old) {
+			deadline = s.table.GetDeadline(slot) // or frequent writes would keep the record from becoming due
 		}
 		if record.IsRemoved || write.event == api.EventType_EVENT_TYPE_ACQUIRE {
 			s.logEndedLease(write.event, record.Actor, old, s.table.GetStartTime(slot))

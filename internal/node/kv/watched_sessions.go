@@ -8,7 +8,7 @@ import (
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
-// An attached record is due after each write, and at a new owner. The owner then suspends it until its session has
+// An attached record is due once it is attached, and at a new owner. The owner then suspends it until its session has
 // ended, and asks about each session once for all its records. See journal/asking-once-for-each-session.md.
 
 const (
@@ -44,8 +44,8 @@ type watchedSessions struct {
 	lastSetID uint32
 }
 
-// hasSessionEnded reports whether the due attached record may be removed. Otherwise it suspends the record.
-func (e *Evaluator) hasSessionEnded(record *tailRecord) bool {
+// hasSessionEnded reports whether the due attached record may be removed. Otherwise it suspends slot.
+func (e *Evaluator) hasSessionEnded(record *tailRecord, slot records.Slot) bool {
 	w := &e.sessions.watched
 	session := w.byID[sessionID{string(record.SessionKey), record.SessionToken}]
 	if session == nil {
@@ -61,7 +61,7 @@ func (e *Evaluator) hasSessionEnded(record *tailRecord) bool {
 		heap.Push(&w.schedule, session)
 	}
 	if !session.hasEnded {
-		e.store.table.Suspend(record.slot, &session.records)
+		e.store.table.Suspend(slot, &session.records)
 	}
 	return session.hasEnded
 }

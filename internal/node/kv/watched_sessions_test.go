@@ -85,3 +85,29 @@ func TestOwnerForgetsASessionWithoutRecords(t *testing.T) {
 	requireEqual(t, "watched sessions", len(p.jobs.evaluator.sessions.watched.byID), 0)
 	requireEqual(t, "checks", p.jobs.evaluator.TakeSessionChecks(math.MaxInt, nil), 0)
 }
+
+func TestFrequentlyWrittenRecordsEndWithTheirSession(t *testing.T) {
+	for _, operation := range []api.Operation{opPut, opRenew} {
+		for _, isAlwaysPending := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%v, always pending %t", operation, isAlwaysPending), func(t *testing.T) {
+				p := newSessionPair(t)
+				p.jobs.evaluator.SetExpiryMargin(250 * time.Millisecond)
+				token := p.jobs.get("job", statusOK).Token
+				writeTenTimes := func() {
+					for range 10 {
+						p.jobs.submit(&api.Request{Operation: operation, Key: []byte("job"), Token: token})
+						if !isAlwaysPending {
+							p.jobs.commit()
+						}
+						p.runFor(100 * time.Millisecond)
+					}
+				}
+				writeTenTimes()
+				p.requireKeyCount(3)
+				p.callHost(opRelease, p.token, statusOK)
+				writeTenTimes()
+				p.requireKeyCount(0)
+			})
+		}
+	}
+}

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// A suspended record is not due until its set resumes it, it is rewritten or renumbered, or ResetDue is called.
-// Its deadline is a value just below NoDeadline that identifies the set, so a write leaves the set at no cost.
+// A suspended record is not due until its set resumes it, it gets another deadline or is renumbered, or ResetDue is called.
+// Its deadline is a value just below NoDeadline that identifies the set, so a new deadline leaves the set at no cost.
 
 // IsSuspended reports whether deadline is that of a suspended record.
 func IsSuspended(deadline time.Duration) bool {
