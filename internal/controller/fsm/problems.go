@@ -129,11 +129,15 @@ func (s *statusReporter) addOutage(list *problemList, p *state.Partition) {
 		names[index] = member.Info.Name
 	}
 	unconfirmed := slices.DeleteFunc(s.health.ListSealedNodes(p), func(n *state.Node) bool { return !s.IsRemovalUnconfirmed(p, n) })
+	awaitsHashComparison := s.health.FindServingReport(p).GetAwaitsHashComparison() && s.planner.AssessHealth(p).IsServing
 	switch {
 	case p.IsRolledBack:
 		list.add(p, "partition_rolled_back", "frozen by release 0.3.0, whose controller lost a committed split or move",
 			frozenRemedy)
-	case s.planner.GetProgress(p).IsProposed || s.planner.IsSettling(p) || s.planner.GetProgress(p).Suspicion.IsRunning:
+	case awaitsHashComparison && len(s.health.ListMismatchedMembers(p)) > 0:
+		list.add(p, "partition_waiting", "not serving: the owner has restarted, and no replica matches its copy",
+			"start any absent member; if that does not end the wait, select another copy with `epochkv partition move`")
+	case awaitsHashComparison || s.planner.GetProgress(p).IsProposed || s.planner.IsSettling(p) || s.planner.GetProgress(p).Suspicion.IsRunning:
 		list.add(p, "partition_changing", "not serving while an epoch starts", "wait a moment")
 	case len(absent) > 0 && s.IsInDoubt(p):
 		list.add(p, "partition_waiting",

@@ -62,6 +62,14 @@ func (s *statusReporter) isUp(n *state.Node) bool {
 	return s.health.HasRecentReport(n) && !s.health.IsReportedUnreachable(n)
 }
 
+// assessService returns the health of p as its clients see it: an owner that awaits a hash comparison answers none.
+// The planner takes that owner to serve, since its epoch is active and replicates.
+func (s *statusReporter) assessService(p *state.Partition) health.Partition {
+	assessment := s.planner.AssessHealth(p)
+	assessment.IsServing = assessment.IsServing && !assessment.Report.GetAwaitsHashComparison()
+	return assessment
+}
+
 // surveyPartitions also returns the partitions that have a problem.
 func (s *statusReporter) surveyPartitions() (stats Stats, unhealthy []health.Partition) {
 	stats = s.getReplicatedStats()
@@ -69,7 +77,7 @@ func (s *statusReporter) surveyPartitions() (stats Stats, unhealthy []health.Par
 	stats.UpNodeCount = state.CountFunc(s.Nodes, s.isUp)
 	stats.SlowNodeCount = state.CountFunc(s.Nodes, func(n *state.Node) bool { return s.health.HasRecentReport(n) && s.health.GetHealth(n).IsSlow })
 	for _, p := range s.Partitions.List() {
-		health, hasMismatch := s.planner.AssessHealth(p), len(s.health.ListMismatchedMembers(p)) > 0
+		health, hasMismatch := s.assessService(p), len(s.health.ListMismatchedMembers(p)) > 0
 		if !health.IsServing || health.IsDegraded() || hasMismatch {
 			unhealthy = append(unhealthy, health)
 		}
@@ -136,7 +144,7 @@ func (s *statusReporter) newPartitionsReply(partitions ...*state.Partition) *wir
 		hashes, report := s.Layout.Range(p.GetID()), s.health.FindServingReport(p)
 		status := &wire.PartitionStatus{
 			Partition: p.Info.Partition, Epoch: p.Info.Active.GetNumber(), FirstHash: hashes.First, LastHash: hashes.Last,
-			IsServing: s.planner.AssessHealth(p).IsServing, Change: s.describeChange(p), AbortReason: p.AbortReason,
+			IsServing: s.assessService(p).IsServing, Change: s.describeChange(p), AbortReason: p.AbortReason,
 			LiveBytes: report.GetLiveBytes(), RecordCount: report.GetRecordCount(), RequestsPerSecond: s.health.SumRequestRates(p),
 		}
 		if p.Info.Active != nil {
