@@ -132,7 +132,7 @@ func (c *Client) Call(ctx context.Context, request *wire.AdminRequest) (*wire.Ad
 		if search.denial != nil && !search.hasListener {
 			return nil, &RejectedError{Status: api.Status_STATUS_PERMISSION_DENIED, Reason: search.denial.Error()}
 		}
-		if c.failsFast && !search.hasListener {
+		if c.failsFast && !search.hasListener && ctx.Err() == nil {
 			return nil, search.describeFailure(errNoListener)
 		}
 		if err := sleep(ctx, delay); err != nil {
