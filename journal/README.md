@@ -101,6 +101,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 ## Clients and interfaces
 
 - [Containing the command of `lock` without tracing it](lock-without-tracing.md)
+- [Killing all descendants of `lock` with one system call](lock-kill-switch.md)
 - [The memory of etcd watches](etcd-watch-memory.md)
 - [etcd namespaces](etcd-namespaces.md)
 - [Blocking calls and lease handles](blocking-client.md)
