@@ -78,11 +78,18 @@ func (g *exitGuard) scanPeriodically() {
 		time.Sleep(interval)
 		start := readThreadCPUTime()
 		g.removeExited()
-		listChildren := addPauses(newChildLister())
-		for pids := listChildren(os.Getpid()); len(pids) > 0; pids = append(pids[1:], listChildren(pids[0])...) {
-			g.addProcess(pids[0])
-		}
+		g.scanDescendants(addPauses(newChildLister()))
 		interval = max(minScanInterval, scanCostDivisor*(readThreadCPUTime()-start))
+	}
+}
+
+func (g *exitGuard) scanDescendants(listChildren func(pid int) []int) {
+	ancestry := ancestryCache{}
+	for pids := listChildren(os.Getpid()); len(pids) > 0; pids = pids[1:] {
+		if ancestry.isDescendant(pids[0]) {
+			g.addVerifiedProcess(pids[0], ancestry.isDescendant)
+			pids = append(pids, listChildren(pids[0])...)
+		}
 	}
 }
 
@@ -103,13 +110,24 @@ func (g *exitGuard) removeExited() {
 
 // addProcess guards pid, and kills it if a lock that it runs under has ended.
 func (g *exitGuard) addProcess(pid int) {
+	g.addVerifiedProcess(pid, func(int) bool { return true })
+}
+
+// addVerifiedProcess is addProcess, undone unless isDescendant accepts pid afterward. F_SETOWN takes no pidfd, so
+// only a later check shows which process it has bound.
+func (g *exitGuard) addVerifiedProcess(pid int, isDescendant func(pid int) bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.isClosed {
 		return
 	}
 	err := errors.Join(g.descendants.addProcess(pid), g.addToNestedLock(pid))
-	if err != nil && !errors.Is(err, syscall.ESRCH) {
+	if !isDescendant(pid) {
+		g.descendants.unbindProcess(pid)
+		for _, nested := range g.nestedSwitches {
+			nested.unbindProcess(pid)
+		}
+	} else if err != nil && !errors.Is(err, syscall.ESRCH) {
 		g.warnings.add(unguardedWarning, fmt.Sprintf("process %d would survive if both lock and its supervisor were killed: %v", pid, err))
 	}
 	if g.hasEnded.Load() {

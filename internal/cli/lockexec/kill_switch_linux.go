@@ -109,6 +109,15 @@ func (k *killSwitch) addProcess(pid int) error {
 	return nil
 }
 
+// unbindProcess clears the owner of the readers of pid. removeExited frees their slot.
+func (k *killSwitch) unbindProcess(pid int) {
+	if member := k.membersByPID[pid]; member != nil {
+		for pipeIndex := range switchSignals {
+			_ = member.setControl(pipeIndex, unix.F_SETOWN, 0) // It fails only for a closed descriptor.
+		}
+	}
+}
+
 func (s switchSlot) setControl(pipeIndex, command, value int) (err error) {
 	s.table.run(func() { _, err = unix.FcntlInt(uintptr(s.readers[pipeIndex]), command, value) })
 	return os.NewSyscallError("fcntl", err)

@@ -72,19 +72,19 @@ func (t *processTree) signalAll(number syscall.Signal, recipients recipientSet) 
 	if t.hasPauses && number != syscall.SIGKILL {
 		listChildren = addPauses(listChildren)
 	}
-	pids := t.listRoots(listChildren)
+	pids, ancestry := t.listRoots(listChildren), ancestryCache{}
 	for index, signalledCount := 0, 0; index < len(pids); index++ {
 		// Listing the children of many threads is slow, so SIGKILL precedes it, and killAll finds those that it misses.
 		// Any other signal follows it, because it is sent once, and the children of an exited process move.
 		if number == syscall.SIGKILL {
-			t.signalEach(pids[signalledCount:], number, recipients)
+			t.signalEach(pids[signalledCount:], number, recipients, ancestry)
 			signalledCount = len(pids)
 		}
 		children := listChildren(pids[index])
 		if number != syscall.SIGKILL {
 			// A nested lock forwards the signal itself, unless it ignores it.
 			children = slices.DeleteFunc(children, func(child int) bool { return isSubprocess(child) && !isIgnored(pids[index], number) })
-			t.signalEach(pids[index:index+1], number, recipients)
+			t.signalEach(pids[index:index+1], number, recipients, ancestry)
 		}
 		pids = append(pids, children...)
 	}
@@ -115,10 +115,15 @@ func isSubprocess(pid int) bool {
 	return string(name) == supervisorRole+"\n" || string(name) == monitorRole+"\n"
 }
 
-func (t *processTree) signalEach(pids []int, number syscall.Signal, recipients recipientSet) {
+func (t *processTree) signalEach(pids []int, number syscall.Signal, recipients recipientSet, ancestry ancestryCache) {
 	for _, pid := range pids {
 		if group, _ := syscall.Getpgid(pid); recipients == allDescendants || (group == t.group) == (recipients == insideGroup) {
-			_ = syscall.Kill(pid, number) // killAll verifies the effect.
+			// The pidfd of process precedes the check, so a later reuse of pid cannot redirect the signal.
+			process, _ := os.FindProcess(pid) // It never fails on Unix.
+			if ancestry.isDescendant(pid) {
+				_ = process.Signal(number) // killAll verifies the effect.
+			}
+			_ = process.Release() // It never fails on Unix.
 		}
 	}
 }
