@@ -108,7 +108,7 @@ func TestLaterProtocolAndBackupVersionsAreRejected(t *testing.T) {
 	}
 	editFirstFile(t, file, raiseBackupVersion)
 	output := c.requireExitStatus(t, 1, "restore", file)
-	if list, err := c.openClient(t, nil).List(ctx, "", client.ListOptions{}); err != nil || len(list.Records) > 0 || !hasBothVersions(output, 4) {
+	if list, err := c.openClient(t, nil).List(ctx, "", client.ListOptions{}); err != nil || len(list.Records) > 0 || !hasBothVersions(output, 5) {
 		t.Errorf("restore: output %q, records %v, error %v, expected both versions and no record", output, list.Records, err)
 	}
 }
