@@ -47,3 +47,8 @@ The mark is a bit of `sequence`, which owners of 0.4.0 ignore. They reject an un
 | Count every equal acquisition of the last 20 s | A worker that had just held a lock would get "unknown" for each try. An ended lease has no effect left, so only a lasting one counts. |
 
 nginx repeats a `DELETE` after 60 s by default. So a `DELETE` that shows a proxy and has lost its token is always unknown.
+
+## The audit
+
+The upgrade test's recorder writes without permits, and two of its callers sometimes delete one version. The loser's "unknown" failed the rule `failed-request` in one of three runs.
+The checker now accepts that answer only with its own message, and only if the record has an equal call of the last 30 s that may have applied. The test's workload is unchanged.

@@ -3,7 +3,9 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochkv/epochkv/audit/trace"
@@ -59,12 +61,24 @@ func (c *checker) checkWait(operation *trace.Operation, keys []string) {
 	switch {
 	case wait > failoverBound:
 		c.addViolation("failover-bound", fmt.Sprintf("a call waited for %v", wait), operation)
-	case len(exempt) > 0:
+	case len(exempt) > 0 || c.followsEqualWrite(operation):
 	case !operation.Result.Outcome.IsFinal():
 		c.addViolation("failed-request", "a call failed although its partition had a quorum", operation)
 	case operation.OverloadCount > 0 && !c.followsOverload(operation):
 		c.addViolation("failed-request", "a call was rejected for overload although there was none", operation)
 	}
+}
+
+// followsEqualWrite reports whether operation is unknown because it could be the repetition of another call,
+// and the trace has such a call, which may have applied.
+func (c *checker) followsEqualWrite(operation *trace.Operation) bool {
+	const maxRepetitionAge = 30 * time.Second
+	return strings.Contains(operation.Result.Error, "repetition of an equal write") &&
+		slices.ContainsFunc(c.trace.Operations, func(other *trace.Operation) bool {
+			mayHaveApplied := other.Result.Outcome == trace.OK || !other.Result.Outcome.IsFinal()
+			return other != operation && mayHaveApplied && other.Call < operation.Return && operation.Call-other.Return < maxRepetitionAge &&
+				reflect.DeepEqual(other.Request, operation.Request)
+		})
 }
 
 // followsOverload reports whether operation began within recoveryTime of an overload.

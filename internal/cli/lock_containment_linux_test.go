@@ -155,7 +155,8 @@ func (p *lockProcess) expectNoSurvivor(t *testing.T, issue *xfail.Issue) {
 }
 
 func TestKernelKillsMoreDescendantsThanTheLimitOfOpenFiles(t *testing.T) {
-	const script = `for round in $(seq 300); do sleep 40 & done; echo ready; wait`
+	// A child that is still starting at the kill fails with a message of its loader. A survivor keeps the standard output open.
+	const script = `for round in $(seq 300); do sleep 40 2>/dev/null & done; echo ready; wait`
 	requireCommand(t, "prlimit --nofile=256 true")
 	forEachContainment(t, func(t *testing.T, containment string) {
 		process := newShell(t).startScript(`exec prlimit --nofile=256 "$0" lock k --ttl 1h --containment $1 -- sh -c "$2" 2>&1`, containment, script)
