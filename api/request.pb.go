@@ -199,8 +199,8 @@ type Request struct {
 	// queued_ms is the time for which a renewal has waited in its client. A node serves it as if it had arrived that much
 	// earlier. It needs protocol version 3.
 	QueuedMs uint32 `protobuf:"varint,111,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
-	// max_value_bytes, unless it is 0, makes GET return omitted_value_bytes in place of a larger value. An owner of
-	// release 0.3.0 answers INVALID.
+	// max_value_bytes, unless it is 0, makes GET return omitted_value_bytes in place of a larger value. It also bounds the
+	// results of a transaction without writes, and the values of a LIST page.
 	MaxValueBytes uint32 `protobuf:"varint,57,opt,name=max_value_bytes,json=maxValueBytes,proto3" json:"max_value_bytes,omitempty"`
 	// with_holders adds the holders of shared keys to a LIST of leases with keys_only. Each has the key of its semaphore or
 	// read lock, and a page can have up to twice the limit. An owner of release 0.4.0 ignores it.

@@ -27,7 +27,9 @@ func openProxyAccount(proxy *Proxy) (*proxyAccount, *Proxy) {
 		return nil, nil
 	}
 	account := &proxyAccount{bytes: proxyCounter{report: proxy.AddBytes}, polls: proxyCounter{report: proxy.AddPolls}}
-	return account, &Proxy{Scope: proxy.Scope, AddBytes: account.bytes.add, AddPolls: account.polls.add}
+	counted := *proxy
+	counted.AddBytes, counted.AddPolls = account.bytes.add, account.polls.add
+	return account, &counted
 }
 
 func (a *proxyAccount) close() {

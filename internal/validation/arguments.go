@@ -73,7 +73,7 @@ var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_LOCK_CANCEL:   argumentKey | argumentTicket,
 	api.Operation_OPERATION_TRANSACTION:   argumentTransaction | argumentMaxValueBytes,
 	api.Operation_OPERATION_LIST: pageArguments | argumentStartAfter | argumentListKind | argumentHolder |
-		argumentAfterVersion | argumentIdempotencyHash | argumentSession | argumentWithHolders,
+		argumentAfterVersion | argumentIdempotencyHash | argumentSession | argumentWithHolders | argumentMaxValueBytes,
 	api.Operation_OPERATION_WATCH:         watchArguments,
 	api.Operation_OPERATION_STREAM:        argumentStream,
 	api.Operation_OPERATION_RESOLVE:       argumentKey,

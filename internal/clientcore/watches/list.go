@@ -43,6 +43,8 @@ type Lister struct {
 	merged []*api.Record
 	// untrimmedBytes counts the records that have arrived for a Proxy since the last trimSources.
 	untrimmedBytes int
+	// reservedBytes is the sum that reserveValues has counted in this round of requests.
+	reservedBytes int
 	// observePage is nil in a list of fences.
 	observePage func(page []*api.Record, isLast bool)
 }
@@ -84,7 +86,10 @@ func (l *Lister) Take() (page []*api.Record, isLast bool, err error) {
 		l.observePage(page, isLast)
 	}
 	if count == 0 && !isLast {
-		for _, source := range slices.Clone(l.sources) {
+		// The lowest keys come first, as they bound the next page and a proxy has room for few values.
+		for _, source := range slices.SortedStableFunc(slices.Values(l.sources), func(a, b *partitionReader) int {
+			return bytes.Compare(a.startAfter, b.startAfter)
+		}) {
 			l.fetch(source)
 		}
 	}
@@ -103,6 +108,7 @@ func (l *Lister) merge() {
 			bound = source
 		}
 	}
+	l.reservedBytes = 0
 	start := len(l.merged)
 	for _, source := range l.sources {
 		count := 0
@@ -133,7 +139,13 @@ func (l *Lister) fetch(source *partitionReader) {
 	request.ListKind, request.Holder = l.options.Kind, l.options.Holder
 	request.WithHolders, request.StartToken = l.options.WithHolders, source.startToken
 	request.SessionKey, request.SessionToken = l.options.SessionKey, l.options.SessionToken
+	release, hasRoom := l.reserveValues(source, request)
+	if !hasRoom {
+		return
+	}
 	l.call(source, request, func(response *api.Response) {
+		release()
+		source.omittedValueBytes = int(response.OmittedValueBytes)
 		if !source.hasVersion {
 			source.version, source.hasVersion = response.CommitVersion, true
 		}
@@ -149,6 +161,7 @@ func (l *Lister) fetch(source *partitionReader) {
 			l.onReady()
 		}
 	}, func(child *partitionReader) {
+		release()
 		l.fetch(child)
 		if child.call == nil {
 			l.onReady()

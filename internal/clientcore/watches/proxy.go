@@ -14,6 +14,8 @@ const (
 	recordOverheadBytes = 256
 	// maxProxyBytes is the size of the records or events beyond which a proxy's list or watch discards what arrives.
 	maxProxyBytes = 4 << 20
+	// uncountedValueBytes is the size of the values that a proxy's LIST request accepts without a reservation.
+	uncountedValueBytes = 16 << 10
 	// uncountedPollCount lets a watch with few events go on while others have used up Proxy.AddPolls.
 	uncountedPollCount = 2
 	// endedSourcesPerPoll is the number of sources without a call that take at most the memory of one poll.
@@ -32,6 +34,8 @@ type Proxy struct {
 	AddBytes func(byteCount int) error
 	// AddPolls, if not nil, is the same for the partitions that a watch polls, beyond the first two.
 	AddPolls func(pollCount int) error
+	// ReservesValues makes a list count large values before it requests them. It needs cluster version 5.
+	ReservesValues bool
 }
 
 func (p *Proxy) getScope() uint64 {
@@ -109,6 +113,28 @@ func (w *Watch) pollDeferred(byteCount int) {
 	}
 	w.deferralTimer.Value = scheduler.Func(func() { w.pollDeferred(maxProxyBytes) })
 	w.manager.scheduler.SetTimer(&w.deferralTimer, w.manager.scheduler.Now()+deferralTimeout)
+}
+
+// reserveValues limits the values of request to a size that the proxy has counted. Without hasRoom, source must wait for
+// a later round. release must follow the request's result, and may be repeated.
+func (l *Lister) reserveValues(source *partitionReader, request *api.Request) (release func(), hasRoom bool) {
+	if l.proxy == nil || !l.proxy.ReservesValues || request.KeysOnly {
+		return func() {}, true
+	}
+	byteCount := min(source.omittedValueBytes*int(request.Limit), api.MaxValueBytes)
+	if byteCount > 0 && l.reservedBytes >= maxProxyBytes {
+		return nil, false
+	}
+	if err := l.proxy.AddBytes(byteCount); err != nil {
+		l.Cancel(err)
+		return nil, false
+	}
+	l.reservedBytes += byteCount
+	request.MaxValueBytes = uint32(uncountedValueBytes + byteCount)
+	return func() {
+		_ = l.proxy.AddBytes(-byteCount) // Only growth can fail.
+		byteCount = 0
+	}, true
 }
 
 // countRecords follows the arrival of records. They count until trimSources discards them, or the list ends.

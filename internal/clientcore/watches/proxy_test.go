@@ -65,6 +65,36 @@ func TestProxyListKeepsFewRecordsAndMissesNone(t *testing.T) {
 	}
 }
 
+func TestProxyListReservesValuesBeforeItRequestsThem(t *testing.T) {
+	for _, splitInterval := range []int{3, 7, 20, 1 << 30} {
+		h, usage := newHistory(t, 32), &proxyUsage{}
+		h.writeLargeValues(600)
+		requestCount := 0
+		h.Serve = func(sent attempt) *api.Response {
+			if requestCount++; requestCount%splitInterval == 0 && requestCount < 300 {
+				partition := routing.Partition(sent.Partition)
+				h.Split(partition)
+				return &api.Response{Status: api.Status_STATUS_REDIRECT, Routes: h.Routes.AppendDescendants(nil, partition)}
+			}
+			return h.serveRead(sent)
+		}
+		proxy := usage.newProxy()
+		proxy.ReservesValues = true
+		var isReady, isLast bool
+		var records, page []*api.Record
+		lister := h.core.List(ListOptions{Prefix: []byte("k"), PageSize: 100, Proxy: proxy}, func() { isReady = true })
+		for !isLast {
+			page, isLast = h.takePage(lister, &isReady)
+			if records == nil {
+				expectAtMost(t, "bytes fetched for the first page", h.fetchedCount*len(page[0].Value), maxProxyBytes+api.MaxValueBytes)
+			}
+			records = append(records, page...)
+		}
+		expectEqual(t, "counted bytes", usage.totalBytes, EstimateBytes(records...))
+		expectRecords(t, records, h.records)
+	}
+}
+
 func TestProxyListEndsWithoutABuffer(t *testing.T) {
 	h, usage := newHistory(t, 4), &proxyUsage{maxBytes: 1 << 20}
 	h.writeLargeValues(20)

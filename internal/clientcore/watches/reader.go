@@ -24,6 +24,8 @@ type partitionReader struct {
 	isExhausted bool
 	// minShare rises while the source's records keep a list's pages short.
 	minShare int
+	// omittedValueBytes is the size of the value before which the last page has ended, or 0.
+	omittedValueBytes int
 	// splitKey is startAfter at the source's last split. A sibling can hold the source's records up to it.
 	splitKey []byte
 

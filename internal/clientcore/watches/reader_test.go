@@ -2,6 +2,7 @@ package watches
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -36,9 +37,10 @@ func (h *history) write(prefix string, count int) {
 func (h *history) serveRead(sent attempt) *api.Response {
 	response := &api.Response{}
 	hashes := h.Layout.Range(routing.Partition(sent.Partition))
+	valueBytes := 0
 	for _, record := range h.records {
 		switch {
-		case !hashes.Contains(routing.HashKey(record.Key)) || !strings.HasPrefix(string(record.Key), string(sent.Key)):
+		case response.HasMore || !hashes.Contains(routing.HashKey(record.Key)) || !strings.HasPrefix(string(record.Key), string(sent.Key)):
 		case sent.Operation == api.Operation_OPERATION_WATCH:
 			if record.Version > sent.AfterVersion {
 				response.Events = append(response.Events, &api.Event{Record: record})
@@ -46,8 +48,12 @@ func (h *history) serveRead(sent attempt) *api.Response {
 		case string(record.Key) <= string(sent.StartAfter):
 		case len(response.Records) == int(sent.Limit):
 			response.HasMore = true
+		case sent.MaxValueBytes != 0 && valueBytes+len(record.Value) > int(sent.MaxValueBytes):
+			response.HasMore, response.OmittedValueBytes = true, uint32(len(record.Value))
+			response.NextStartAfter = append(slices.Clone(record.Key), math.MaxUint8)
+			response.NextStartAfter[len(record.Key)-1]--
 		default:
-			response.Records = append(response.Records, record)
+			response.Records, valueBytes = append(response.Records, record), valueBytes+len(record.Value)
 		}
 	}
 	h.fetchedCount += len(response.Records)

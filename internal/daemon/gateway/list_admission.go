@@ -102,7 +102,7 @@ func (s *service) admitList(ctx context.Context, prefix string) (_ context.Conte
 	records := &growingBuffer{account: s.buffers.NewAccount(getSenderName(ctx), func() {
 		cancel(newOverloadedError(limiter.ErrAccountClosed))
 	})}
-	return ctx, &client.Proxy{Scope: getScope(ctx), AddBytes: records.addReadBytes}, func() {
+	return ctx, &client.Proxy{Scope: getScope(ctx), AddBytes: records.addReadBytes, ReservesValues: !s.cluster.isBeforeVersion5()}, func() {
 		cancel(nil)
 		records.account.Close()
 		releasePartitions()

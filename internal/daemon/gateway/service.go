@@ -23,6 +23,7 @@ type service struct {
 	pools    callPools
 	buffers  *limiter.Buffers
 	lists    *listQueue
+	cluster  *clusterChecker
 	// fetching counts toward maxFetchingBytes.
 	fetching *semaphore.Weighted
 }

@@ -32,9 +32,35 @@ func (e *Evaluator) answerList(read *query, response *api.Response) (isFinal boo
 		e.listRecords(read, response)
 		if read.includesHolders {
 			e.addHolders(read, response)
+		} else if read.maxValueBytes != 0 {
+			limitPageValues(response, read.maxValueBytes)
 		}
 	}
 	return true
+}
+
+// limitPageValues ends the page before the first record with which its values exceed maxValueBytes. The next page starts
+// with that record, so a client can merge the other partitions' lower keys without having read it.
+func limitPageValues(response *api.Response, maxValueBytes int) {
+	for index, record := range response.Records {
+		if maxValueBytes -= len(record.Value); maxValueBytes < 0 {
+			response.Records, response.HasMore = response.Records[:index], true
+			response.NextStartAfter, response.OmittedValueBytes = getPreviousKey(record.Key), uint32(len(record.Value))
+			return
+		}
+	}
+}
+
+// getPreviousKey returns the highest possible key below key, which is not empty.
+func getPreviousKey(key []byte) []byte {
+	lastIndex := len(key) - 1
+	if key[lastIndex] == 0 {
+		return key[:lastIndex]
+	}
+	previous := bytes.Repeat([]byte{math.MaxUint8}, api.MaxKeyBytes)
+	copy(previous, key)
+	previous[lastIndex]--
+	return previous
 }
 
 func (e *Evaluator) listRecords(read *query, response *api.Response) {

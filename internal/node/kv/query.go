@@ -37,6 +37,7 @@ type query struct {
 	startToken      uint64
 	includesHolders bool
 	limit           int
+	maxValueBytes   int
 	isPrefix        bool
 	omitsValues     bool
 	skipsRenewals   bool
@@ -51,7 +52,7 @@ func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, c
 		isPrefix: request.IsPrefix, omitsValues: request.KeysOnly, skipsRenewals: request.SkipRenewals,
 		listKind: request.ListKind, holder: string(request.Holder), includesHolders: request.WithHolders, startToken: request.StartToken,
 		sessionKey: string(request.SessionKey), sessionToken: request.SessionToken,
-		namespaceCall: string(request.Value),
+		namespaceCall: string(request.Value), maxValueBytes: int(request.MaxValueBytes),
 	}
 	if read.limit == 0 {
 		read.limit = defaultPageLength
