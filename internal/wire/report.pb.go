@@ -145,9 +145,11 @@ type Report struct {
 	// doubt is that of the RegisterReply, or of the last DoubtChange that has applied.
 	Doubt uint64 `protobuf:"varint,29,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// placement is that of the epochs that the node has stored, if any.
-	Placement     *uint64 `protobuf:"varint,30,opt,name=placement,proto3,oneof" json:"placement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Placement *uint64 `protobuf:"varint,30,opt,name=placement,proto3,oneof" json:"placement,omitempty"`
+	// congested_peers answer the node, at least its datagrams, but their link has stalled within the last seconds.
+	CongestedPeers []uint32 `protobuf:"varint,31,rep,packed,name=congested_peers,json=congestedPeers,proto3" json:"congested_peers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -416,6 +418,13 @@ func (x *Report) GetPlacement() uint64 {
 		return *x.Placement
 	}
 	return 0
+}
+
+func (x *Report) GetCongestedPeers() []uint32 {
+	if x != nil {
+		return x.CongestedPeers
+	}
+	return nil
 }
 
 // QuotaReport holds a node's quotas, where 0 stands for none, and what counts toward them.
@@ -932,7 +941,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\x8c\f\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xb5\f\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -973,7 +982,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x10write_latency_ms\x18\xb8\x01 \x01(\rR\x0ewriteLatencyMs\x12I\n" +
 	"\x10ownership_limits\x18\xb9\x01 \x01(\v2\x1d.epochkv.wire.OwnershipLimitsR\x0fownershipLimits\x12\x14\n" +
 	"\x05doubt\x18\x1d \x01(\x04R\x05doubt\x12!\n" +
-	"\tplacement\x18\x1e \x01(\x04H\x03R\tplacement\x88\x01\x01B\x12\n" +
+	"\tplacement\x18\x1e \x01(\x04H\x03R\tplacement\x88\x01\x01\x12'\n" +
+	"\x0fcongested_peers\x18\x1f \x03(\rR\x0econgestedPeersB\x12\n" +
 	"\x10_probed_revisionB\x0f\n" +
 	"\r_wall_time_usB\x0f\n" +
 	"\r_cpu_permilleB\f\n" +
