@@ -15,8 +15,11 @@ Only the join tests the path. Pings and small answers still pass, so `markHeard`
 
 ## Fix
 
-**Open.** Proposed: Send an attempt over TCP after two losses, and join again with 1,200 bytes. Or always use that size, as Java does.
+The client joins with 1,200 bytes, and never sends more. It raises the size of the node's packets only after a probe, and lowers it when three checks in a row
+lose their large answer but not their small one. [packet-rate.md](../packet-rate.md#the-paths-mtu) has the design. Java always uses 1,200 bytes, and Python uses TCP.
+
+A Go client of 0.4.0 keeps the fault. With a node of 0.4.0, a new client's responses come in packets of 1,200 bytes instead of 1,400.
 
 ## Test
 
-`TestReadIsServedAfterThePathMTUHasFallen` is an expected failure.
+`TestReadIsServedAfterThePathMTUHasFallen` and `TestPacketSizeFollowsThePathMTU`.

@@ -195,7 +195,7 @@ func (c *Client) SealRequests(p *Path) {
 	for queuedLane, frames := range p.queued {
 		if frames != nil {
 			output.data = p.session.appendFrames(output.data, kindRequests, lane(queuedLane), *frames)
-			output.endRun(p.session.packetBytes, p.destination)
+			output.endRun(int(p.session.packetBytes), p.destination)
 		}
 	}
 	p.hasSent = true

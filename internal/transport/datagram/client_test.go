@@ -298,7 +298,7 @@ func TestKeyIsReplacedBeforeItsLimit(t *testing.T) {
 	previous.sent[laneCalls] = rekeySequence
 	c.expectOnlyPackets()
 	previous.sent[laneCalls] = maxSequence
-	if packet := previous.appendPacket(nil, kindRequests, laneCalls, nil, false); p.session == previous || packet != nil {
+	if packet := previous.appendPacket(nil, kindRequests, laneCalls, nil, 0); p.session == previous || packet != nil {
 		t.Errorf("the exhausted key is still in use, or has sealed %x", packet)
 	}
 }

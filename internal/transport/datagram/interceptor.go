@@ -32,13 +32,13 @@ func GetSessionID(packet []byte) uint64 {
 	return uint64(getSessionID(packet))
 }
 
-// FilterRequests returns a client's packet with what filter makes of its frames, or nil if it is invalid.
+// FilterRequests returns a client's packet with what filter makes of its frames, or nil if it is invalid or a probe.
 func (i *Interceptor) FilterRequests(packet []byte, filter func(frames []byte) []byte) []byte {
 	payload, isValid := i.towardClient.open(packet, headerBytes)
-	if !isValid {
+	if !isValid || kind(packet[0]) == kindProbe {
 		return nil
 	}
-	return i.towardNode.appendPacket(nil, kind(packet[0]), lane(packet[laneOffset]), filter(payload[:measureFrames(payload)]), false)
+	return i.towardNode.appendPacket(nil, kind(packet[0]), lane(packet[laneOffset]), filter(payload[:measureFrames(payload)]), 0)
 }
 
 // OpenResponses returns the frames that a node's packet has or completes.
@@ -49,5 +49,5 @@ func (i *Interceptor) OpenResponses(packet []byte) []byte {
 
 // SealResponses returns the packets that carry frames to the client.
 func (i *Interceptor) SealResponses(frames []byte) [][]byte {
-	return slices.Collect(slices.Chunk(i.towardClient.appendFrames(nil, kindResponses, 0, frames), i.towardClient.packetBytes))
+	return slices.Collect(slices.Chunk(i.towardClient.appendFrames(nil, kindResponses, laneResponses, frames), int(i.towardClient.packetBytes)))
 }

@@ -6,7 +6,8 @@ import (
 )
 
 // A join is: kind, lane, the ticket's size in 2 bytes, the client's nonce, the ticket, and zeros.
-// An accept has the same size: a header, both nonces, and the encryption of a greeting and zeros.
+// An accept has the same size: a header, whose packet limit is not 0 if the node answers probes,
+// both nonces, and the encryption of a greeting and zeros.
 // A refusal is: kind, the reason, 2 zeros, and the client's nonce. A reset is the header of a packet, with its own kind.
 const (
 	joinNonceOffset  = 4
@@ -36,13 +37,13 @@ const (
 	RefusalLimit
 )
 
-func appendJoin(buffer []byte, nonce joinNonce, ticket []byte, packetBytes int) []byte {
+func appendJoin(buffer []byte, nonce joinNonce, ticket []byte) []byte {
 	if len(ticket) > MaxTicketBytes {
 		panic(fmt.Sprintf("a ticket of %d bytes exceeds the limit of %d", len(ticket), MaxTicketBytes))
 	}
 	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(kindJoin), byte(laneJoins)), uint16(len(ticket)))
 	buffer = append(append(buffer, nonce[:]...), ticket...)
-	return append(buffer, make([]byte, packetBytes-joinHeaderBytes-len(ticket))...)
+	return append(buffer, make([]byte, minPacketBytes-joinHeaderBytes-len(ticket))...)
 }
 
 // IsJoin reports whether packet has the kind of a join.
@@ -50,7 +51,7 @@ func IsJoin(packet []byte) bool { return len(packet) > 0 && kind(packet[0]) == k
 
 // parseJoin returns the ticket of a packet with kindJoin.
 func parseJoin(packet []byte) (ticket []byte, isValid bool) {
-	if len(packet) < minPacketBytes || len(packet) > MaxPacketBytes {
+	if len(packet) < minPacketBytes || len(packet) > maxJoinBytes {
 		return nil, false
 	}
 	ticketBytes := int(binary.BigEndian.Uint16(packet[2:]))
@@ -76,7 +77,7 @@ func Reject(packet []byte) []byte {
 	switch kind(packet[0]) {
 	case kindJoin:
 		return appendRefusal(nil, packet, RefusalUnavailable)
-	case kindRequests:
+	case kindRequests, kindProbe:
 		return appendReset(nil, packet)
 	default:
 		return nil
@@ -85,13 +86,16 @@ func Reject(packet []byte) []byte {
 
 // openAccept returns the client's side of the session that an accept opens, and its greeting. It may overwrite packet.
 func openAccept(packet, secret []byte) (opened *clientSession, frames []byte) {
-	if len(packet) < minPacketBytes || len(packet) > MaxPacketBytes {
+	if len(packet) < minPacketBytes || len(packet) > maxJoinBytes {
 		return nil, nil
 	}
 	opened = &clientSession{session: deriveSession(secret, packet, len(packet))}
 	payload, isValid := opened.open(packet, acceptClearBytes)
 	if !isValid {
 		return nil, nil
+	}
+	if getPacketLimit(packet) != 0 {
+		opened.mtu.packetBytes = len(packet)
 	}
 	return opened, payload[:measureFrames(payload)]
 }

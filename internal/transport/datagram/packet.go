@@ -12,18 +12,19 @@ import (
 
 // Every packet starts with a header in the clear:
 //
-//	0 kind   1 lane   2 reserved, zero   4 session index   8 session check   12 sequence number
+//	0 kind   1 lane   2 packet limit   4 session index   8 session check   12 sequence number
 const (
-	laneOffset, sessionOffset, sequenceOffset = 1, 4, 12
+	laneOffset, limitOffset, sessionOffset, sequenceOffset = 1, 2, 4, 12
 
 	headerBytes   = 16
 	tagBytes      = 16
 	overheadBytes = headerBytes + tagBytes
 
-	// MaxPacketBytes fits an MTU of 1,500 with the headers of IPv6, UDP and a VXLAN tunnel. minPacketBytes fits every
-	// path of IPv6. The size of its join, which is one of the two, bounds a session's packets.
-	MaxPacketBytes = 1400
+	// minPacketBytes fits every path of IPv6. The size of its join, from that to maxJoinBytes, bounds a client's packets.
+	// It also bounds the node's, unless the client states a packet limit, which is at most MaxPacketBytes.
 	minPacketBytes = 1200
+	maxJoinBytes   = 1400
+	MaxPacketBytes = 8800
 	// maxRequestBytes and maxResponseBytes bound a frame. Only a response may span packets.
 	maxRequestBytes  = minPacketBytes - overheadBytes
 	maxResponseBytes = 16 << 10
@@ -42,6 +43,8 @@ const (
 	kindClose
 	kindResponses
 	kindContinuation
+	kindProbe
+	kindProbeAnswer
 )
 
 // lane selects one of a node's sockets, so that a flood of one lane's packets does not displace the others.
@@ -55,6 +58,8 @@ const (
 	LaneCount = 3
 	// requestLaneCount covers the lanes of a session, each of which has its own sequence numbers.
 	requestLaneCount = 2
+	// A node's answers to probes have their own sequence numbers, so that their loss is no loss of responses.
+	laneResponses, laneProbeAnswers lane = 0, 1
 )
 
 // sessionID has the session's index in its upper half, and a random check in its lower half.
@@ -64,6 +69,12 @@ func (id sessionID) getIndex() uint32 { return uint32(id >> 32) }
 
 func getSessionID(packet []byte) sessionID {
 	return sessionID(binary.BigEndian.Uint64(packet[sessionOffset:]))
+}
+
+func getPacketLimit(packet []byte) int { return int(binary.BigEndian.Uint16(packet[limitOffset:])) }
+
+func setPacketLimit(packet []byte, byteCount int) {
+	binary.BigEndian.PutUint16(packet[limitOffset:], uint16(byteCount))
 }
 
 func appendHeader(buffer []byte, packetKind kind, packetLane lane, id sessionID, sequence uint32) []byte {

@@ -21,19 +21,6 @@ func (c *testCluster) isReadServed(n *testNode, valueBytes int) bool {
 	return c.connectionRequestCount > 0 || slices.ContainsFunc(c.responses, func(r *api.Response) bool { return len(r.Value) == valueBytes })
 }
 
-func TestReadIsServedAfterThePathMTUHasFallen(t *testing.T) {
-	issue := xfail.Mark(t)
-	c := newTestCluster(t, 1)
-	n := c.nodes[0]
-	if !c.isReadServed(n, 2000) {
-		t.Fatal("no read was served before the change")
-	}
-	n.dropsPacket = func(packet []byte) bool { return len(packet) > 1280 }
-	if !c.isReadServed(n, 2000) {
-		issue.Errorf("no read of 2,000 bytes was served for a minute, expected smaller packets or TCP")
-	}
-}
-
 func TestRejectedConnectionLeavesTheSession(t *testing.T) {
 	issue := xfail.Mark(t)
 	c := newTestCluster(t, 1)

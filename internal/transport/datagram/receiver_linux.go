@@ -20,7 +20,7 @@ type receiver struct {
 }
 
 var (
-	packetReceivers    = sync.Pool{New: func() any { return newReceiver(128, MaxPacketBytes) }}
+	packetReceivers    = sync.Pool{New: func() any { return newReceiver(128, maxJoinBytes) }}
 	coalescedReceivers = sync.Pool{New: func() any { return newReceiver(3, 64<<10) }}
 )
 

@@ -12,8 +12,8 @@ import (
 const (
 	// maxMessageCount bounds the messages of one call of sendmmsg.
 	maxMessageCount = 64
-	// maxSegmentCount keeps a message of several packets below the 64 KiB of an IP packet.
-	maxSegmentCount = 32
+	// maxSegmentCount and maxMessageBytes keep a message of several packets within the kernel's limits.
+	maxSegmentCount, maxMessageBytes = 32, 65000
 )
 
 // sender collects the messages of one call of sendmmsg.
@@ -49,7 +49,7 @@ func (s *Socket) SendRun(run Run) {
 func (s *Socket) addRun(messages *sender, run Run) {
 	messageBytes := run.PacketBytes
 	if s.canSegment.Load() {
-		messageBytes *= maxSegmentCount
+		messageBytes *= min(maxSegmentCount, maxMessageBytes/run.PacketBytes)
 	}
 	for data := range slices.Chunk(run.Packets, messageBytes) {
 		if messages.count == maxMessageCount {

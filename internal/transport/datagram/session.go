@@ -13,9 +13,9 @@ import (
 
 const (
 	keyBytes, ivBytes = 16, 12
-	// maxSequence keeps the three counters of a key within the usage limit of AES-GCM: 2^28 packets of this size are
-	// the 2^24.5 full records of RFC 8446, section 5.5. A client joins again at rekeySequence.
-	maxSequence   = 1 << 26
+	// maxSequence keeps the counters of a key within the usage limit of AES-GCM: that many packets of MaxPacketBytes, and
+	// twice as many of minPacketBytes, are the 2^24.5 full records of RFC 8446, section 5.5. A client joins again at rekeySequence.
+	maxSequence   = 1 << 25
 	rekeySequence = 1 << 24
 )
 
@@ -23,11 +23,12 @@ const (
 type session struct {
 	aead cipher.AEAD
 	id   sessionID
-	// sent holds the last sequence number of each lane, and windows those received. The node's packets have lane 0.
-	sent        [requestLaneCount]uint32
-	iv, nonce   [ivBytes]byte
-	packetBytes int
-	windows     [requestLaneCount]replayWindow
+	// sent holds the last sequence number of each lane, and windows those received.
+	sent      [requestLaneCount]uint32
+	iv, nonce [ivBytes]byte
+	// packetBytes bounds the packets that this side sends, and their headers have statedLimit as the packet limit.
+	packetBytes, statedLimit int32
+	windows                  [requestLaneCount]replayWindow
 }
 
 // deriveSession derives the key from the ticket's secret and the clear part of an accept, which has both sides' nonces.
@@ -41,7 +42,7 @@ func deriveSession(secret, accept []byte, packetBytes int) session {
 	}
 	block, _ := aes.NewCipher(material[:keyBytes]) // It fails only for another key size.
 	aead, _ := cipher.NewGCM(block)
-	return session{aead: aead, id: getSessionID(accept), iv: [ivBytes]byte(material[keyBytes:]), packetBytes: packetBytes}
+	return session{aead: aead, id: getSessionID(accept), iv: [ivBytes]byte(material[keyBytes:]), packetBytes: int32(packetBytes)}
 }
 
 // getNonce combines the IV with the kind, which differs between the directions, the lane and the sequence number.
@@ -53,28 +54,31 @@ func (s *session) getNonce(header []byte) []byte {
 	return s.nonce[:]
 }
 
-// seal appends payload to the clear part buffer[start:], pads the packet to packetBytes if isPadded, and encrypts it.
-func (s *session) seal(buffer []byte, start int, payload []byte, isPadded bool) []byte {
+// seal appends payload to the clear part buffer[start:], pads the packet to paddedBytes unless that is 0, and encrypts it.
+func (s *session) seal(buffer []byte, start int, payload []byte, paddedBytes int) []byte {
 	clearEnd := len(buffer)
-	buffer = append(slices.Grow(buffer, s.packetBytes), payload...)
-	if isPadded {
-		buffer = append(buffer, make([]byte, start+s.packetBytes-tagBytes-len(buffer))...)
+	buffer = append(slices.Grow(buffer, max(len(payload)+tagBytes, paddedBytes)), payload...)
+	if paddedBytes > 0 {
+		buffer = append(buffer, make([]byte, start+paddedBytes-tagBytes-len(buffer))...)
 	}
 	return s.aead.Seal(buffer[:clearEnd], s.getNonce(buffer[start:]), buffer[clearEnd:], buffer[start:clearEnd])
 }
 
 // appendPacket appends nothing once the key is exhausted.
-func (s *session) appendPacket(buffer []byte, packetKind kind, packetLane lane, payload []byte, isPadded bool) []byte {
+func (s *session) appendPacket(buffer []byte, packetKind kind, packetLane lane, payload []byte, paddedBytes int) []byte {
 	if s.sent[packetLane] >= maxSequence {
 		return buffer
 	}
 	s.sent[packetLane]++
-	return s.seal(appendHeader(buffer, packetKind, packetLane, s.id, s.sent[packetLane]), len(buffer), payload, isPadded)
+	start := len(buffer)
+	buffer = appendHeader(buffer, packetKind, packetLane, s.id, s.sent[packetLane])
+	setPacketLimit(buffer[start:], int(s.statedLimit))
+	return s.seal(buffer, start, payload, paddedBytes)
 }
 
 // appendFrames appends the packets of one Run. A frame that fits no packet starts one, and goes on in continuations.
 func (s *session) appendFrames(buffer []byte, packetKind kind, packetLane lane, frames []byte) []byte {
-	for capacity := s.packetBytes - overheadBytes; len(frames) > 0; {
+	for capacity := int(s.packetBytes) - overheadBytes; len(frames) > 0; {
 		end := len(frames)
 		if end > capacity {
 			end = measureFrames(frames[:capacity])
@@ -83,8 +87,11 @@ func (s *session) appendFrames(buffer []byte, packetKind kind, packetLane lane, 
 			end = frame.HeaderBytes + int(binary.BigEndian.Uint32(frames))
 		}
 		for start, partKind := 0, packetKind; start < end; start, partKind = start+capacity, kindContinuation {
-			partEnd := min(start+capacity, end)
-			buffer = s.appendPacket(buffer, partKind, packetLane, frames[start:partEnd], partEnd < len(frames))
+			partEnd, paddedBytes := min(start+capacity, end), 0
+			if partEnd < len(frames) {
+				paddedBytes = int(s.packetBytes)
+			}
+			buffer = s.appendPacket(buffer, partKind, packetLane, frames[start:partEnd], paddedBytes)
 		}
 		frames = frames[end:]
 	}
@@ -93,7 +100,7 @@ func (s *session) appendFrames(buffer []byte, packetKind kind, packetLane lane, 
 
 // open authenticates packet, whose first clearBytes are not encrypted, and decrypts it in place. It rejects a replay.
 func (s *session) open(packet []byte, clearBytes int) (payload []byte, isValid bool) {
-	if len(packet) < clearBytes+tagBytes || len(packet) > s.packetBytes || packet[laneOffset] >= requestLaneCount {
+	if len(packet) < clearBytes+tagBytes || len(packet) > MaxPacketBytes || packet[laneOffset] >= requestLaneCount {
 		return nil, false
 	}
 	payload, err := s.aead.Open(packet[clearBytes:clearBytes], s.getNonce(packet), packet[clearBytes:], packet[:clearBytes])
@@ -108,10 +115,11 @@ type clientSession struct {
 	session
 	ticket     *heldTicket
 	reassembly reassembly
+	mtu        mtuSearch
 }
 
 func (s *clientSession) needsNewKey() bool {
-	return max(s.sent[laneRenewals], s.sent[laneCalls], s.windows[0].highest) >= rekeySequence
+	return max(s.sent[laneRenewals], s.sent[laneCalls], s.windows[laneResponses].highest) >= rekeySequence
 }
 
 // openResponses returns the frames that packet has or completes.
@@ -121,7 +129,7 @@ func (s *clientSession) openResponses(packet []byte) (frames []byte, isValid boo
 		return nil, false
 	}
 	sequence, isStart := binary.BigEndian.Uint32(packet[sequenceOffset:]), kind(packet[0]) == kindResponses
-	s.reassembly.dropOldFragments(s.windows[0].highest)
+	s.reassembly.dropOldFragments(s.windows[laneResponses].highest)
 	if isStart {
 		if end := measureFrames(payload); end > 0 {
 			return payload[:end], true

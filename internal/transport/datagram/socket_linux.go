@@ -107,7 +107,7 @@ func listen(config SocketConfig, listener net.ListenConfig) (*Socket, error) {
 func (s *Socket) setOptions(config SocketConfig) {
 	_ = s.conn.SetReadBuffer(socketBufferBytes)
 	_ = s.conn.SetWriteBuffer(socketBufferBytes)
-	// Without fragmentation, a large join fails on a path with a lower MTU.
+	// Without fragmentation, a large probe fails on a path with a lower MTU.
 	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO)
 	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_DO)
 	if s.handleClosedPort = config.HandleClosedPort; s.handleClosedPort != nil {

@@ -26,11 +26,12 @@ func TestRunArrivesWithAndWithoutOffloads(t *testing.T) {
 	for _, offloads := range []struct {
 		canSegment       bool
 		handleClosedPort func([]byte)
-	}{{false, nil}, {true, nil}, {true, func([]byte) {}}} {
+		packetBytes      int
+	}{{false, nil, minPacketBytes}, {true, nil, minPacketBytes}, {true, func([]byte) {}, minPacketBytes}, {true, func([]byte) {}, MaxPacketBytes}} {
 		sender, _ := openSocket(t, nil)
 		receiver, destination := openSocket(t, offloads.handleClosedPort)
 		sender.canSegment.Store(sender.canSegment.Load() && offloads.canSegment)
-		run := Run{bytes.Repeat([]byte("0123456"), 7000), minPacketBytes, destination}
+		run := Run{bytes.Repeat([]byte("0123456"), 10_000), offloads.packetBytes, destination}
 		sender.SendRun(run)
 		expected, received := slices.Collect(run.Split()), [][]byte{}
 		receiver.ReceiveUntilClosed(func(packet []byte, _ netip.AddrPort) {

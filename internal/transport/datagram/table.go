@@ -23,8 +23,8 @@ const (
 	idleTimeout = 2 * time.Minute
 	// sweepPeriod is the time in which Sweep visits every session.
 	sweepPeriod = 10 * time.Second
-	// maxRejectionsPerSecond bounds the resets and refusals, which unauthenticated packets can cause.
-	maxRejectionsPerSecond = 20_000
+	// maxAnswersPerSecond bounds the resets, refusals and answered probes, which pass no admission.
+	maxAnswersPerSecond = 20_000
 	// sessionConnectionBit is set in the host.Connection of a session, and in none of TCP.
 	sessionConnectionBit = 1 << 63
 )
@@ -96,8 +96,8 @@ type Table[Identity any] struct {
 
 	sweptAt   time.Duration
 	sweepSlot int
-	// rejectionsPaidAt is the time at which the rejections so far are within maxRejectionsPerSecond.
-	rejectionsPaidAt time.Duration
+	// answersPaidAt is the time at which the answers so far are within maxAnswersPerSecond.
+	answersPaidAt time.Duration
 }
 
 // NewTable returns the table with tableIndex among a node's tableCount. random must be unpredictable.
@@ -121,14 +121,14 @@ func (t *Table[Identity]) Find(id host.Connection) *NodeSession[Identity] {
 }
 
 // HandlePacket may overwrite packet. It returns the request frames in it with their session, or nil.
-// It adds at most one answer to output, which is no larger than packet.
+// It adds at most one answer to output, which is no larger than packet, unless that is an authentic probe.
 func (t *Table[Identity]) HandlePacket(packet []byte, source netip.AddrPort, now time.Duration, output *Batch) (*NodeSession[Identity], []byte) {
 	if len(packet) >= overheadBytes {
 		switch kind(packet[0]) {
 		case kindJoin:
 			t.handleJoin(packet, source, now, output)
 			return nil, nil
-		case kindRequests, kindClose:
+		case kindRequests, kindClose, kindProbe:
 			return t.handleRequests(packet, source, now, output)
 		default:
 		}
@@ -148,6 +148,15 @@ func (t *Table[Identity]) handleRequests(packet []byte, source netip.AddrPort, n
 			return nil, nil
 		case !isClose && (!s.isPending || t.activate(s)):
 			s.usedAt = now
+			if limit := getPacketLimit(packet); limit != 0 {
+				s.packetBytes = int32(min(max(limit, minPacketBytes), MaxPacketBytes))
+			}
+			if kind(packet[0]) == kindProbe {
+				if t.mayAnswer(now) {
+					s.answerProbe(payload, output)
+				}
+				return nil, nil
+			}
 			frames := payload[:measureFrames(payload)]
 			s.group.addRequests(frames)
 			return s, frames
@@ -163,12 +172,17 @@ func (t *Table[Identity]) handleRequests(packet []byte, source netip.AddrPort, n
 
 // mayReject counts a discarded packet, and reports whether it gets an answer.
 func (t *Table[Identity]) mayReject(now time.Duration) bool {
-	const burstDuration = 100 * time.Millisecond
 	t.Stats.DiscardedCount++
-	if t.rejectionsPaidAt > now+burstDuration {
+	return t.mayAnswer(now)
+}
+
+// mayAnswer reports whether maxAnswersPerSecond permits a further answer, and then counts it.
+func (t *Table[Identity]) mayAnswer(now time.Duration) bool {
+	const burstDuration = 100 * time.Millisecond
+	if t.answersPaidAt > now+burstDuration {
 		return false
 	}
-	t.rejectionsPaidAt = max(t.rejectionsPaidAt, now) + time.Second/maxRejectionsPerSecond
+	t.answersPaidAt = max(t.answersPaidAt, now) + time.Second/maxAnswersPerSecond
 	return true
 }
 
@@ -212,12 +226,13 @@ func (t *Table[Identity]) acceptJoin(join []byte, grant Grant[Identity], source 
 	id, start := sessionID(index)<<32|sessionID(binary.BigEndian.Uint32(random[:])), len(output.data)
 	output.data = append(appendHeader(output.data, kindAccept, 0, id, 0), join[joinNonceOffset:joinHeaderBytes]...)
 	output.data = append(output.data, random[4:]...)
+	setPacketLimit(output.data[start:], MaxPacketBytes)
 	t.lastSerial++
 	s := &NodeSession[Identity]{
 		ID: sessionConnectionBit | host.Connection(t.lastSerial)<<32 | host.Connection(index), Identity: grant.Identity, Address: source,
 		session: deriveSession(grant.Secret, output.data[start:], len(join)), usedAt: now, expiresAt: now + grant.Lifetime, isPending: true,
 	}
-	output.data = s.seal(output.data, start, frame.AppendMessage(nil, &api.Response{Greeting: t.gate.GetGreeting()}), true)
+	output.data = s.seal(output.data, start, frame.AppendMessage(nil, &api.Response{Greeting: t.gate.GetGreeting()}), len(join))
 	output.endRun(MaxPacketBytes, source)
 	t.slots[index/t.tableCount] = s
 	t.pending.Push(s.ID)
@@ -319,8 +334,8 @@ func (t *Table[Identity]) AppendResponses(now, maxHold time.Duration, output *Ba
 		if isDue := s.group.takeIfDue(now, maxHold); !isDue {
 			return false
 		}
-		output.data = s.appendFrames(output.data, kindResponses, 0, *s.responses)
-		output.endRun(s.packetBytes, s.Address)
+		output.data = s.appendFrames(output.data, kindResponses, laneResponses, *s.responses)
+		output.endRun(int(s.packetBytes), s.Address)
 		bufferpool.Release(s.responses)
 		if s.responses = nil; output.IsFull() {
 			send(output)

@@ -69,21 +69,21 @@ func TestEachJoinGetsAnotherKey(t *testing.T) {
 	first := deriveSession(secret, c.exchange(c.nodes[0], join, clientAddress)[0], len(join))
 	second := deriveSession(secret, c.exchange(c.nodes[0], join, clientAddress)[0], len(join))
 	second.id = first.id
-	if _, isValid := second.open(first.appendPacket(nil, kindRequests, 0, nil, false), headerBytes); isValid {
+	if _, isValid := second.open(first.appendPacket(nil, kindRequests, 0, nil, 0), headerBytes); isValid {
 		t.Error("a replayed join has the key of the first")
 	}
 }
 
 func TestNoncesOfOneKeyDiffer(t *testing.T) {
 	s, seen := deriveSession(nil, make([]byte, acceptClearBytes), MaxPacketBytes), map[string]bool{}
-	for _, packetKind := range []kind{kindAccept, kindRequests, kindClose, kindResponses, kindContinuation} {
+	for _, packetKind := range []kind{kindAccept, kindRequests, kindClose, kindResponses, kindContinuation, kindProbe, kindProbeAnswer} {
 		for packetLane := range lane(requestLaneCount) {
 			for _, sequence := range []uint32{0, 1, 1 << 8, 1 << 16, maxSequence} {
 				seen[string(s.getNonce(appendHeader(nil, packetKind, packetLane, 0, sequence)))] = true
 			}
 		}
 	}
-	if expected := 5 * requestLaneCount * 5; len(seen) != expected {
+	if expected := 7 * requestLaneCount * 5; len(seen) != expected {
 		t.Errorf("%d distinct nonces, expected %d", len(seen), expected)
 	}
 }
@@ -147,12 +147,12 @@ func TestRejectionsAreBounded(t *testing.T) {
 	c := newTestCluster(t, 1)
 	n, packet, answerCount := c.nodes[0], c.findSent(kindRequests), 0
 	n.table.RemoveAll()
-	for range 2 * maxRejectionsPerSecond {
-		c.now += time.Second / (2 * maxRejectionsPerSecond)
+	for range 2 * maxAnswersPerSecond {
+		c.now += time.Second / (2 * maxAnswersPerSecond)
 		answerCount += len(c.exchange(n, packet, clientAddress))
 	}
-	if answerCount < maxRejectionsPerSecond || answerCount > maxRejectionsPerSecond*12/10 {
-		t.Errorf("%d answers in a second, expected about %d", answerCount, maxRejectionsPerSecond)
+	if answerCount < maxAnswersPerSecond || answerCount > maxAnswersPerSecond*12/10 {
+		t.Errorf("%d answers in a second, expected about %d", answerCount, maxAnswersPerSecond)
 	}
 }
 
@@ -271,9 +271,9 @@ func FuzzAuthenticPayload(f *testing.F) {
 		c := newTestCluster(t, 1)
 		n := c.nodes[0]
 		for index, payload := range [][]byte{first, second} {
-			packet := n.path.session.appendPacket(nil, kindRequests, laneCalls, payload, false)
+			packet := n.path.session.appendPacket(nil, kindRequests, laneCalls, payload, 0)
 			_, requests := n.table.HandlePacket(packet, clientAddress, c.now, &Batch{})
-			_, responses := c.HandlePacket(n.table.slots[0].appendPacket(nil, kindResponses+kind(index), 0, payload, false), c.now)
+			_, responses := c.HandlePacket(n.table.slots[0].appendPacket(nil, kindResponses+kind(index), 0, payload, 0), c.now)
 			if measureFrames(requests) != len(requests) || measureFrames(responses) != len(responses) {
 				t.Errorf("%x yields the incomplete frames %x and %x", payload, requests, responses)
 			}
