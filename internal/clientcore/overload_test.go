@@ -361,7 +361,6 @@ func TestRenewalUnderOverloadProbesForASeenVersionPastTheRetention(t *testing.T)
 	h := newRejectingHarness(t)
 	h.start(newGet("k"), 0)
 	h.Advance(api.OutcomeRetention + 5*time.Second)
-	expectEqual(t, "recent overload", h.core.flow.IsOverloadRecent(h.Time), true)
 	expectError(t, h.do(newRenewal("k")).Err, nil)
 	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), 1)
 }
@@ -370,7 +369,6 @@ func TestSeenVersionOfARenewalUnderOverloadOutlastsItsTimeout(t *testing.T) {
 	h := newRejectingHarness(t)
 	h.start(newGet("k"), 0)
 	h.Advance(api.OutcomeRetention - 2*time.Second)
-	expectEqual(t, "recent overload", h.core.flow.IsOverloadRecent(h.Time), true)
 	expectError(t, h.wait(h.start(newRenewal("k"), 15*time.Second)).Err, nil)
 	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), 1)
 }

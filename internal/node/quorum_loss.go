@@ -6,7 +6,7 @@ import "github.com/epochkv/epochkv/api"
 // windows that all share. It then takes no request. A redirect also makes the client look for a later owner.
 func (o *ownerState) mustYieldQueues() bool {
 	s := o.partition.shard
-	return (s.admission.IsCrowded() || s.node.ledger.IsOverloaded()) && !o.partition.copy.HasQuorum()
+	return (s.admission.IsCrowded() || s.node.ledger.IsLimited()) && !o.partition.copy.HasQuorum()
 }
 
 // redirectUnlogged answers the waiting requests that have changed neither the log nor a watch.

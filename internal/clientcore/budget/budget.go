@@ -1,4 +1,4 @@
-// Package budget bounds the retries of a client.
+// Package budget bounds all requests of a client other than the first attempts of its calls: retries and queries.
 package budget
 
 import (
@@ -9,11 +9,16 @@ import (
 
 // journal/client-retries.md has the reasons for these values.
 const (
-	// Each bucket gains a token in each TokenInterval, and tokensPerOutcome with each call that an owner has answered.
+	// Each bucket of retries gains a token in each TokenInterval, and tokensPerOutcome with each call that an owner has answered.
 	TokenInterval    = 200 * time.Millisecond
 	tokensPerOutcome = 0.1
 	// baseTokenCount is the size of a bucket, besides one token for each active call. A retry costs one token.
 	baseTokenCount = 40
+	// congestionSlowdown divides all gains with time, and those of queries with responses, while nodes are congested.
+	// A light client then adds less than its own calls.
+	congestionSlowdown = 4
+	// minTokenFraction exceeds the rounding error of a token count.
+	minTokenFraction = 1e-6
 )
 
 // Budget limits what a failure adds to the load. A retry that brings an outcome returns its token, so only useless
@@ -22,15 +27,33 @@ type Budget struct {
 	// CallCount is the number of active calls. Package calls maintains it.
 	CallCount int
 
-	clock   scheduler.Clock
-	retries tokenBucket
+	clock scheduler.Clock
+	// Retries and queries have a bucket each, so that neither can starve the other.
+	retries, queries tokenBucket
+	lastQueries      [queryKindCount]queryRound
+	congestedUntil   time.Duration
 	// scopeRetries holds a further bucket for each tenant of a proxy, which no other tenant can empty.
 	scopeRetries map[uint64]*tokenBucket
 }
 
 // New returns a Budget whose buckets are full.
 func New(clock scheduler.Clock) *Budget {
-	return &Budget{clock: clock, retries: newTokenBucket(baseTokenCount)}
+	return &Budget{
+		clock: clock, retries: newTokenBucket(baseTokenCount, TokenInterval), queries: newTokenBucket(queryTokenCount, queryInterval),
+	}
+}
+
+// MarkCongested slows the budget until expiry.
+func (b *Budget) MarkCongested(expiry time.Duration) { b.congestedUntil = expiry }
+
+// IsCongested reports whether the last MarkCongested is in force.
+func (b *Budget) IsCongested(now time.Duration) bool { return now < b.congestedUntil }
+
+func (b *Budget) getSlowdown(now time.Duration) float64 {
+	if b.IsCongested(now) {
+		return congestionSlowdown
+	}
+	return 1
 }
 
 // HasRetry reports whether SpendRetry would succeed.
@@ -48,7 +71,7 @@ func (b *Budget) SpendScopeRetry(scope uint64) (isSpent bool) {
 		b.scopeRetries = map[uint64]*tokenBucket{}
 	}
 	if b.scopeRetries[scope] == nil {
-		b.scopeRetries[scope] = new(newTokenBucket(baseTokenCount))
+		b.scopeRetries[scope] = new(newTokenBucket(baseTokenCount, TokenInterval))
 	}
 	return b.spendTokens(b.scopeRetries[scope], 1)
 }
@@ -62,17 +85,19 @@ func (b *Budget) AddOutcome(isRetryPaid bool) {
 }
 
 type tokenBucket struct {
-	// Time adds tokens up to size.
-	tokens, size float64
-	refilledAt   time.Duration
+	// Each interval adds a token, up to size.
+	tokens, size         float64
+	interval, refilledAt time.Duration
 }
 
-func newTokenBucket(size float64) tokenBucket { return tokenBucket{tokens: size, size: size} }
+func newTokenBucket(size float64, interval time.Duration) tokenBucket {
+	return tokenBucket{tokens: size, size: size, interval: interval}
+}
 
 func (b *Budget) countTokens(bucket *tokenBucket) float64 {
 	now := b.clock.Now()
 	if bucket.tokens < bucket.size {
-		bucket.tokens = min(bucket.tokens+float64(now-bucket.refilledAt)/float64(TokenInterval), bucket.size)
+		bucket.tokens = min(bucket.tokens+float64(now-bucket.refilledAt)/float64(bucket.interval)/b.getSlowdown(now), bucket.size)
 	}
 	bucket.refilledAt = now
 	return bucket.tokens

@@ -106,7 +106,7 @@ type progress struct {
 	firstAttemptAt time.Duration
 	// supersededCallID is the key of the call in Engine.superseded, or 0.
 	supersededCallID uint64
-	// laterCallIDs holds the further keys of a renewal in Engine.superseded.
+	// laterCallIDs holds the further keys of a write in Engine.superseded.
 	laterCallIDs []uint64
 	// redirectDeadline ends the wait for the REDIRECT of a resumable call's superseded attempt.
 	redirectDeadline time.Duration

@@ -125,6 +125,10 @@ func (e routedCalls) RememberProbe(probe routes.Attempt) {
 
 func (e routedCalls) PauseAll(pause time.Duration) { e.flow.PauseAll(pause) }
 
+func (e routedCalls) StartResumption(usualLatency time.Duration) {
+	e.flow.StartResumption(usualLatency)
+}
+
 func (e routedCalls) HandleSuccession(cause error) {
 	if cause != nil {
 		e.abandonCluster(cause)

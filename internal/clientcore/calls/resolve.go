@@ -59,5 +59,6 @@ func (e *Engine) resolveInBackground(request *api.Request, write failure.WriteID
 	}
 	unblock, resolution := e.blockKeys(request), write.NewResolveRequest()
 	resolution.Scope = request.Scope
+	e.budget.SpendRetry() // It is sent without a token too, because a renewal with a value may wait for it.
 	e.Do(resolution, 0, func(Result) { unblock() })
 }

@@ -5,8 +5,8 @@ import "github.com/epochkv/epochkv/api"
 // A write that waits for its commit can look lost, because probes and other writes pass it. Its next attempt then waits
 // as long again. All attempts have one request ID, so the success of any is the outcome. A failure covers only its attempt.
 
-// supersededAttempts maps the call ID of an active write's oldest unanswered attempt to that write, if another has replaced it.
-// A renewal has a key for each replaced attempt. For a resumable call, the key is the call ID of its latest replaced attempt.
+// supersededAttempts maps the call ID of each unanswered attempt of an active write to that write, if another has replaced it.
+// For a resumable call, the key is the call ID of its latest replaced attempt.
 type supersededAttempts map[uint64]*Call
 
 // supersedeAttempt abandons the current attempt of call in favor of another.
@@ -14,7 +14,7 @@ func (e *Engine) supersedeAttempt(call *Call) {
 	if call.isWrite && call.Request.WaitMs == 0 && call.supersededCallID == 0 {
 		call.supersededCallID = call.Request.CallId
 		e.superseded[call.supersededCallID] = call
-	} else if call.isRenewal {
+	} else if call.isWrite && call.Request.WaitMs == 0 {
 		call.laterCallIDs = append(call.laterCallIDs, call.Request.CallId)
 		e.superseded[call.Request.CallId] = call
 	}

@@ -55,7 +55,7 @@ func (e *Engine) markOverdue(call *Call) {
 	if call.isRenewal {
 		timeout = min(timeout, pool.GetMaxRenewalDeferral(call.getCallerDeadline()-call.dueAt))
 	}
-	if overdueAt := call.dueAt + timeout; e.scheduler.Now() < overdueAt {
+	if overdueAt := min(call.dueAt+timeout, call.getResendDeadline()); e.scheduler.Now() < overdueAt {
 		e.setCallTimer(call, overdueAt)
 		return
 	}
@@ -81,8 +81,8 @@ func (t *timedCall) HandleTimer() {
 	switch {
 	case e.scheduler.Now() >= c.deadline:
 		e.Cancel(c, failure.ErrTimeout)
-	case c.state == stateInFlight && c.set == &c.route.overdue:
-		e.resendRenewal(c)
+	case c.state == stateInFlight && c.set == &c.route.overdue, c.retry.IsSet() && c.isRenewal:
+		e.resendByDeadline(c)
 	case c.state == stateInFlight:
 		e.markOverdue(c)
 	case c.state == stateQueued:

@@ -17,8 +17,6 @@ const (
 	classRenewal    = api.RequestClass_REQUEST_CLASS_RENEWAL
 	classCall       = api.RequestClass_REQUEST_CLASS_CALL
 	classBackground = api.RequestClass_REQUEST_CLASS_BACKGROUND
-	// overloadMemory is the time for which a window counts as a sign of overload. It spans a light client's renewals.
-	overloadMemory = 30 * time.Second
 )
 
 // Call is what a Control may do with a call, and ask about it.
@@ -109,6 +107,7 @@ func (e *Entry) ReturnCredit() {
 func (e *Entry) HandleDelay() {
 	if w := &e.owner.windows[e.class]; e.attemptNumber > w.answeredNumber {
 		w.markSilent()
+		w.scaleBacklog(false)
 	}
 }
 
@@ -140,25 +139,29 @@ func (e *Entry) GetTimeout() time.Duration {
 	}
 }
 
-// MayBeQueued reports whether the current attempt may wait in the owner's queue for longer than its pings tell.
-func (e *Entry) MayBeQueued() bool { return e.class != classRenewal && e.GetTimeout() != 0 }
+// MayBeQueued reports whether the current attempt, from sentAt, may wait in the owner's queue for longer than its pings tell.
+// That takes a queue that has advanced within maxTimeout.
+func (e *Entry) MayBeQueued(sentAt, now time.Duration) bool {
+	return e.class != classRenewal && e.GetTimeout() != 0 && now-max(sentAt, e.owner.windows[e.class].answeredAt) < maxTimeout
+}
 
 // Control decides for all calls of one client when they may be sent.
 type Control struct {
 	scheduler *scheduler.Scheduler
 	// buffer is nil if no connection can be congested.
 	buffer SendBuffer
-	// overloadExpiry follows the last response with a window.
-	overloadExpiry time.Duration
 	// firstPause and pausedAt are those of PauseAll.
 	firstPause, pausedAt time.Duration
 	// lastRank is that of the newest held call.
-	lastRank time.Duration
+	lastRank   time.Duration
+	resumption resumption
 }
 
 // New returns a Control. buffer can be nil.
 func New(timers *scheduler.Scheduler, buffer SendBuffer) *Control {
-	return &Control{scheduler: timers, buffer: buffer}
+	c := &Control{scheduler: timers, buffer: buffer}
+	c.resumption.timer.Value = scheduler.Func(c.advanceResumption)
+	return c
 }
 
 // RecordAttempt follows the sending of a call that Hold has let pass. target is the node that has got it.
@@ -179,20 +182,20 @@ func (c *Control) HandleResponse(entry *Entry, response *api.Response, latency, 
 	if entry.attemptNumber == 0 {
 		return
 	}
-	entry.owner.windows[entry.class].handleAnswer(entry.attemptNumber, int(response.Window), latency)
+	entry.owner.windows[entry.class].handleAnswer(entry.attemptNumber, int(response.Window), latency, now)
+	if entry.class == classBackground {
+		entry.owner.windows[classBackground].scaleBacklog(latency < c.resumption.promptLatency)
+	}
+	if len(c.resumption.awaited) > 0 {
+		c.recordResumedAnswer(entry.owner, latency, now)
+	}
 	if entry.class == classCall && response.Window == 0 {
 		entry.owner.prefersNewReads = false
 	}
 	if entry.class != classRenewal && !entry.isExempt {
 		entry.owner.pause = pause{length: response.GetPause(), endsAt: now + response.GetPause()}
 	}
-	if response.IsFromBusyNode() {
-		c.overloadExpiry = now + overloadMemory
-	}
 }
-
-// IsOverloadRecent reports whether a node has limited the client within overloadMemory.
-func (c *Control) IsOverloadRecent(now time.Duration) bool { return now < c.overloadExpiry }
 
 // ReleaseCalls follows the handling of a response for a partition of owner. It dispatches the calls that now have room.
 func (c *Control) ReleaseCalls(owner *pool.Peer) {
@@ -219,6 +222,10 @@ type node struct {
 	heldRenewals map[leaseID]*Entry
 	// congestedTarget is the node to which the calls for this owner go, if that connection is congested, and otherwise nil.
 	congestedTarget *pool.Peer
+	// isWaiting is set while all calls wait for the owner's turn after an isolation, which comes by resumesAt.
+	// resumedAt is the time of its last turn.
+	isWaiting            bool
+	resumesAt, resumedAt time.Duration
 	// releaseTimer runs releaseHeldCalls.
 	releaseTimer scheduler.Timer
 }

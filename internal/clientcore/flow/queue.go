@@ -37,14 +37,20 @@ func (c *Control) Hold(call *Entry, owner *pool.Peer, now time.Duration) (isHeld
 	if w := &p.windows[call.class]; !w.isSizeKnown && now-call.startedAt >= pool.MinOverdueDelay {
 		w.markSilent() // The calls that have waited for a handshake or a route would otherwise all leave at once.
 	}
-	if len(p.held[call.class]) == 0 && p.hasRoom(call.class, now) || call.isAdmitted || call.isExempt || call.request.WaitMs > 0 {
+	if call.isAdmitted || call.isExempt || call.request.WaitMs > 0 {
+		return false
+	}
+	if p.isWaiting || call.startedAt < c.resumption.startedAt {
+		c.joinResumption(p, call, now)
+	}
+	if len(p.held[call.class]) == 0 && p.hasRoom(call.class, now) && now >= p.getBacklogWait(call) {
 		return false
 	}
 	if call.rank == 0 {
 		call.rank = c.rankCall(call, now)
 	}
 	var replaced *Entry
-	if call.request.IsRenewal() {
+	if call.request.IsRenewal() && !p.isWaiting {
 		replaced = p.addRenewal(call)
 	}
 	if call.class == classCall {
@@ -111,7 +117,7 @@ func (e *Entry) LeaveQueue() {
 }
 
 func (p *node) hasRoom(class api.RequestClass, now time.Duration) bool {
-	return !p.windows[class].isFull() && (class == classRenewal || p.congestedTarget == nil && !p.pause.isActive(now))
+	return !p.isWaiting && !p.windows[class].isFull() && (class == classRenewal || p.congestedTarget == nil && !p.pause.isActive(now))
 }
 
 func (p *node) hasHeldCalls() bool {
@@ -126,6 +132,10 @@ func (c *Control) scheduleRelease(p *node, now time.Duration) {
 		c.scheduler.SetTimer(&p.releaseTimer, p.pause.endsAt)
 	case p.congestedTarget != nil:
 		c.scheduler.SetTimer(&p.releaseTimer, now+congestionPollInterval)
+	case len(p.held[classBackground]) > 0:
+		if endsAt := p.getBacklogWait(p.held[classBackground][0].Item.Value); now < endsAt {
+			c.scheduler.SetTimer(&p.releaseTimer, endsAt)
+		}
 	}
 }
 
@@ -142,10 +152,10 @@ func (c *Control) releaseHeldCalls(p *node) {
 				p.moveToBackground(call)
 				continue
 			}
-			if !p.hasRoom(class, now) {
+			if !p.hasRoom(class, now) || now < p.getBacklogWait(call) {
 				break
 			}
-			if class != classRenewal && w.size != 0 && call.isTooLate(w.latency, now) {
+			if class != classRenewal && (w.size != 0 || w.backlogSize != 0) && call.isTooLate(w.latency, now) {
 				call.joinQueue(&p.late, -call.call.GetDeadline())
 				continue
 			}
@@ -154,6 +164,9 @@ func (c *Control) releaseHeldCalls(p *node) {
 	}
 	for len(p.late) > 0 && p.maySendLate(p.late[0].Item.Value, now) {
 		p.late[0].Item.Value.admit()
+	}
+	if len(p.held[classBackground])+len(p.late) == 0 {
+		p.windows[classBackground].backlogSize = 0
 	}
 	c.scheduleRelease(p, now)
 }

@@ -15,19 +15,33 @@ const silentSize = 4
 type window struct {
 	// size is what the owner has last sent. 0 is no limit.
 	size int
+	// backlogSize is the client's own limit while it has stale reads from an isolation, and otherwise 0.
+	backlogSize float64
 	// inFlightCount counts the active attempts after number answeredNumber, which is the last with an answer.
 	// The owner has evaluated the earlier ones, or they are lost.
 	inFlightCount, sentCount, answeredNumber int
 	// activeCount includes the earlier ones. It bounds inFlightCount, which cannot tell which of them have ended.
 	activeCount int
 	// latency is that of the last answer, or the age of an attempt that has had none since.
-	latency time.Duration
+	latency    time.Duration
+	answeredAt time.Duration
 	// isSilent is set from an attempt's delay until the owner next sends a size. isSizeKnown is set by the first.
 	isSilent, isSizeKnown bool
 }
 
 func (w *window) isFull() bool {
 	return w.size != 0 && w.inFlightCount >= w.size || w.isSilent && w.inFlightCount >= silentSize
+}
+
+// scaleBacklog follows an answer or its delay. It doubles backlogSize in a round trip of prompt answers, and halves it in another.
+func (w *window) scaleBacklog(isPrompt bool) {
+	switch {
+	case w.backlogSize == 0:
+	case isPrompt:
+		w.backlogSize++
+	default:
+		w.backlogSize = max(w.backlogSize-0.5, minBacklogSize)
+	}
 }
 
 // markSilent has no effect if the owner has sent no limit. The attempt may then wait for one partition's quorum.
@@ -50,9 +64,9 @@ func (w *window) removeAttempt(number int) {
 	w.inFlightCount = min(w.inFlightCount, w.activeCount)
 }
 
-func (w *window) handleAnswer(number, size int, latency time.Duration) {
+func (w *window) handleAnswer(number, size int, latency, now time.Duration) {
 	w.answeredNumber = max(w.answeredNumber, number)
 	w.inFlightCount = min(w.inFlightCount, w.sentCount-w.answeredNumber)
-	w.latency = latency
+	w.latency, w.answeredAt = latency, now
 	w.setSize(size)
 }

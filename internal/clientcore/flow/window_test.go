@@ -10,7 +10,7 @@ func TestWindowIsEmptyOnceAllAttemptsHaveEnded(t *testing.T) {
 	}
 	w.removeAttempt(3)
 	w.removeAttempt(2)
-	w.handleAnswer(2, 1, 0)
+	w.handleAnswer(2, 1, 0, 0)
 	w.removeAttempt(1)
 	w.removeAttempt(4)
 	if w.isFull() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/budget"
 	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
 )
 
@@ -90,6 +91,11 @@ func (p *Pool) Monitor(peer *Peer, dueAt, renewalDeadline time.Duration) (nextAt
 	}
 	if pingAt := since + delay; now < pingAt {
 		return pingAt
+	}
+	if p.Budget.IsCongested(now) { // All responses are then overdue.
+		if pingAt := p.Budget.GetQueryTime(budget.QueryPing); now < pingAt {
+			return pingAt
+		}
 	}
 	p.Ping(peer)
 	return now + timeout

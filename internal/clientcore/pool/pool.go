@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/budget"
 	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
 )
 
@@ -33,6 +34,8 @@ type Pool struct {
 	ClusterID uint64
 	// LastCallID is the highest call ID that has been used.
 	LastCallID uint64
+	// Budget is charged for each query. A sender that can wait asks it first.
+	Budget *budget.Budget
 
 	scheduler *scheduler.Scheduler
 	network   Network
@@ -63,13 +66,14 @@ type cluster struct {
 	// isolatedSince is the time of the first suspicion since the last response of any node, or 0.
 	isolatedSince time.Duration
 	dials         dialSchedule
-	pingBudget    pingBudget
+	// pingQueue lists the silent nodes whose pings are due, oldest first.
+	pingQueue []*Peer
 }
 
 // New returns a Pool.
-func New(scheduler *scheduler.Scheduler, network Network, config Config) *Pool {
+func New(scheduler *scheduler.Scheduler, network Network, budget *budget.Budget, config Config) *Pool {
 	config.Endpoints = orderEndpoints(config.Endpoints)
-	return &Pool{scheduler: scheduler, network: network, config: config}
+	return &Pool{Budget: budget, scheduler: scheduler, network: network, config: config}
 }
 
 // Reset replaces all peers by new ones for the endpoints, starting at a random one. Responses to earlier requests are

@@ -23,6 +23,9 @@ func (e *TimeoutEstimator) getPingTimeout() time.Duration {
 	return min(e.mean+max(4*e.deviation, minPingTimeout), maxPingTimeout)
 }
 
+// GetMean returns the smoothed round trip.
+func (e *TimeoutEstimator) GetMean() time.Duration { return e.mean }
+
 // GetTimeout returns the time from a request to the suspicion of a node that is silent.
 func (e *TimeoutEstimator) GetTimeout() time.Duration { return MinOverdueDelay + e.getPingTimeout() }
 
@@ -62,6 +65,7 @@ func (p *Pool) RecordAnswer(peer *Peer, sentAt, now time.Duration) {
 // RecordPause takes a window or a retry_after_ms. Such a node may lack the time or the packets to answer a ping promptly.
 func (p *Pool) RecordPause(pause, now time.Duration) {
 	p.pause, p.pauseExpiresAt = pause, now+pause+requestDelayLifetime
+	p.Budget.MarkCongested(p.pauseExpiresAt)
 }
 
 // getPingTimeout uses the samples of all nodes too, because a light client has few from each.

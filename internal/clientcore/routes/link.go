@@ -29,13 +29,17 @@ func (r *Router) AcceptResponse(address string, response *api.Response, route *R
 			return nil
 		}
 	}
-	if hasRecovered := r.pool.AcceptResponse(sender, now); hasRecovered {
+	if r.pool.IsIsolated(now) {
+		r.endIsolation(callID, now)
+	}
+	hasRecovered := r.pool.AcceptResponse(sender, now)
+	if hasRecovered {
 		if r.isSingleConnection && sender == r.endpoint && r.pool.ReconnectedAt == now {
 			r.endSearch()
 		}
 		r.wake()
 	}
-	if r.pool.RefillPingBudget(now) {
+	if r.pool.Budget.AddResponse(hasRecovered, now) {
 		r.wake()
 	}
 	if response.IsFromBusyNode() {
@@ -45,6 +49,23 @@ func (r *Router) AcceptResponse(address string, response *api.Response, route *R
 		r.handleRouteRevision(sender, response)
 	}
 	return sender
+}
+
+// endIsolation follows the first response after an isolation. That explains the silence of all nodes, so their calls need
+// neither a ping nor a newer route. If the response to callID has waited at its node, the client was only idle.
+func (r *Router) endIsolation(callID uint64, now time.Duration) {
+	r.pool.EndIsolation(now)
+	if r.isSingleConnection || callID == r.subscription.callID && r.subscription.isWaiting {
+		return
+	}
+	r.pool.ClearSuspicions()
+	for _, route := range r.monitor.stalled {
+		if !route.Owner.IsSuspected() && !route.isRedirecting {
+			route.failingSince = 0
+		}
+	}
+	r.calls.StartResumption(r.pool.Latency.GetMean())
+	r.wake()
 }
 
 // HandleGreeting receives the identity of the server at address, before the connection's first response.

@@ -117,7 +117,7 @@ func (r *Router) isStillStalled(route *Route, now time.Duration) bool {
 // monitorRoute pings the nodes on which the calls of route depend, and sends what may be sent.
 func (r *Router) monitorRoute(route *Route) {
 	r.wakeBy(route.neededAt + pool.UnreachableDelay)
-	if oldest, exists := route.Waiters.GetOldestOverdue(); exists {
+	if oldest, exists := route.Waiters.GetOldestOverdue(); exists && (oldest.Target.IsSuspected() || oldest.DueAt >= r.pool.IsolationEndedAt) {
 		r.wakeBy(r.pool.Monitor(oldest.Target, oldest.DueAt, route.renewalDeadline))
 	}
 	r.wakeBy(r.pool.Monitor(r.SelectTarget(route), scheduler.NoDeadline, route.renewalDeadline))

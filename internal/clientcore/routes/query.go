@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/budget"
 	"github.com/epochkv/epochkv/internal/clientcore/pool"
 )
 
@@ -22,6 +23,8 @@ type query struct {
 	callID uint64
 	target *pool.Peer
 	dueAt  time.Duration
+	// isWaiting is set if the request has wait_ms.
+	isWaiting bool
 	// startedAt is the time of the first request since the last that has brought a route, or 0.
 	startedAt time.Duration
 	// retryAt is the earliest time of the next request, unless the last one brings a route.
@@ -41,7 +44,7 @@ func (r *Router) isAwaited(q *query) bool {
 // selectSource returns the node for the next request of q, or nil if that must wait. route is the one in doubt, or nil.
 func (r *Router) selectSource(q *query, route *Route) *pool.Peer {
 	now, candidates := r.scheduler.Now(), r.pool.Peers
-	if !r.hasElapsed(q.retryAt, 0, now) {
+	if !r.hasElapsed(q.retryAt, 0, now) || !r.hasBudget(budget.QueryRoutes) {
 		return nil
 	}
 	if r.isSingleConnection {
@@ -66,6 +69,12 @@ func (r *Router) selectSource(q *query, route *Route) *pool.Peer {
 		return dialed
 	}
 	return best
+}
+
+// hasBudget reports whether a query of kind may be sent. If not, the monitor runs when it may.
+func (r *Router) hasBudget(kind budget.QueryKind) bool {
+	queryAt := r.pool.Budget.GetQueryTime(kind)
+	return r.hasElapsed(queryAt, 0, r.scheduler.Now())
 }
 
 // rankSources returns the best of the candidates that respond, or nil. It is not suitable if it is avoided or owns route.
@@ -106,6 +115,7 @@ func (r *Router) sendQuery(q *query, target *pool.Peer, request *api.Request) {
 	request.Operation, request.ClusterId = api.Operation_OPERATION_ROUTES, r.pool.ClusterID
 	r.pool.SendQuery(target, request)
 	q.callID, q.target, q.dueAt = request.CallId, target, now+time.Duration(request.WaitMs)*time.Millisecond
+	q.isWaiting = request.WaitMs > 0
 	r.delayQuery(q, now)
 	r.wakeBy(min(q.dueAt+pool.MinOverdueDelay, now+pool.UnreachableDelay))
 }

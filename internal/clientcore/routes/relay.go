@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/budget"
 	"github.com/epochkv/epochkv/internal/clientcore/pool"
 )
 
@@ -67,7 +68,7 @@ func (r *Router) seekEndpoint(route *Route, now time.Duration) {
 func (r *Router) probeThrough(relays []*pool.Peer, route *Route, now time.Duration) {
 	owner := r.getNode(route.Owner)
 	interval := min(max((owner.probedAt-route.failingSince)/4, pool.MinTimeout), pool.MaxRetryInterval)
-	if !r.hasElapsed(owner.probedAt, interval, now) {
+	if !r.hasElapsed(owner.probedAt, interval, now) || !r.hasBudget(budget.QueryProbe) {
 		return
 	}
 	r.wakeBy(now + pool.MinTimeout)

@@ -47,6 +47,8 @@ type Calls interface {
 
 	// PauseAll takes the pause that has come with the first routes.
 	PauseAll(pause time.Duration)
+	// StartResumption follows the end of an isolation. usualLatency is the mean of the answers before it.
+	StartResumption(usualLatency time.Duration)
 	// HandleSuccession follows the move to a successor of the cluster. If cause is not nil, the client had reached the
 	// predecessor, and everything in progress must end with cause, with a call of Reset.
 	HandleSuccession(cause error)

@@ -78,7 +78,7 @@ func newHarness(t *testing.T, layout routing.Layout) *harness {
 // startClient replaces the client by a new one.
 func (h *harness) startClient() {
 	timers, retryBudget := scheduler.New(h, h.random), budget.New(h)
-	peers := pool.New(timers, h, pool.Config{Endpoints: []string{"a", "b", "c"}})
+	peers := pool.New(timers, h, retryBudget, pool.Config{Endpoints: []string{"a", "b", "c"}})
 	router, behaviors := routes.New(timers, peers, routes.Config{}), GetBehaviors()
 	behaviors[api.Operation_OPERATION_ROUTES] = &calls.Behavior{Answer: router.Describe}
 	engine := calls.New(timers, router, flow.New(timers, nil), retryBudget, calls.Config{Behaviors: behaviors})

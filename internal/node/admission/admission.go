@@ -67,6 +67,9 @@ func (c *Controller[Source]) Publish() {
 		c.ledger.delays[class].count += delay.count
 	}
 	c.delays = queueDelays{}
+	if c.startedAt > c.ledger.link.observedAt {
+		c.ledger.link.observeDelay(c.linkDelay, c.startedAt)
+	}
 }
 
 // AddHeldBytes charges a held request, or reverts that if byteCount is negative.
@@ -116,8 +119,13 @@ func (c *Controller[Source]) ObserveDelay(class api.RequestClass, delay time.Dur
 	c.delays[class].count++
 }
 
+// IsAdmittedAsRenewal is also true for a RESOLVE, because a lease's next renewal with a value waits for that.
+func IsAdmittedAsRenewal(request *api.Request) bool {
+	return request.IsRenewal() || request.Operation == api.Operation_OPERATION_RESOLVE
+}
+
 func (c *Controller[Source]) checkQueues(source Source, request *api.Request, partition *Partition) (Ticket, Reason) {
-	isRenewal, isContended := request.IsRenewal(), partition.Budget.isContended(partition.UncommittedBytes)
+	isRenewal, isContended := IsAdmittedAsRenewal(request), partition.Budget.isContended(partition.UncommittedBytes)
 	// Only renewals may use the last quarter of a queue.
 	eighths := 6
 	if isRenewal {

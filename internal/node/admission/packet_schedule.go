@@ -10,6 +10,8 @@ import (
 const (
 	// targetNetworkDelay is the part of a round trip to a replica that may be spent in the network's queues.
 	targetNetworkDelay = 80 * time.Millisecond
+	// From minLinkQueueDelay on in the shortest round trip, the queue is on the node's own link, or on all.
+	minLinkQueueDelay = targetNetworkDelay * 3 / 4
 	// A limit starts at initialRateShare of the highest rate so far. It stays above minRateShare of that, which bounds the
 	// harm if the path has only become longer.
 	initialRateShare = 0.5
@@ -36,6 +38,11 @@ type packetSchedule[Source comparable] struct {
 	// The minRoundTrip of the last steadyCount intervals was near or above the target, and from minSteady to maxSteady.
 	minSteady, maxSteady time.Duration
 	steadyCount          int
+	// roundTripSum and roundTripCount cover the current interval.
+	roundTripSum   time.Duration
+	roundTripCount int
+	// linkDelay is the last interval's mean network delay if all its round trips had a queue, and otherwise 0.
+	linkDelay time.Duration
 	// The rates are in batches a second. rateLimit is 0 while there is none.
 	rate, peakRate, rateLimit float64
 	// The reservations of batches end at reservedUntil, and those of new clients at newClientsUntil.
@@ -49,19 +56,23 @@ func (p *packetSchedule[Source]) ObserveRoundTrip(now, roundTrip, queueDelay tim
 	if p.startedAt == 0 {
 		p.startedAt, p.minRoundTrip, p.baseRoundTrip = now, roundTrip, roundTrip
 	}
-	p.minRoundTrip = min(p.minRoundTrip, roundTrip)
+	p.minRoundTrip, p.roundTripSum, p.roundTripCount = min(p.minRoundTrip, roundTrip), p.roundTripSum+roundTrip, p.roundTripCount+1
 	elapsed := now - p.startedAt
 	if elapsed < controlInterval {
 		return
 	}
-	p.adoptSteadyRoundTrip()
+	meanRoundTrip := p.roundTripSum / time.Duration(p.roundTripCount)
+	p.adoptSteadyRoundTrip(meanRoundTrip)
 	const baseDriftDivisor = 2000
 	p.baseRoundTrip = min(p.baseRoundTrip+elapsed/baseDriftDivisor, p.minRoundTrip)
 	networkDelay := max(p.minRoundTrip-p.baseRoundTrip-queueDelay, 0)
+	if p.linkDelay = 0; networkDelay >= minLinkQueueDelay {
+		p.linkDelay = networkDelay + meanRoundTrip - p.minRoundTrip
+	}
 	p.recentDelay += (min(networkDelay, targetNetworkDelay) - p.recentDelay) / 16
 	p.rate += (float64(p.batchCount)/elapsed.Seconds() - p.rate) / 4
 	p.peakRate = max(p.peakRate, p.rate, 100)
-	p.startedAt, p.minRoundTrip, p.batchCount = now, time.Hour, 0
+	p.startedAt, p.minRoundTrip, p.batchCount, p.roundTripSum, p.roundTripCount = now, time.Hour, 0, 0, 0
 
 	switch load, pause := float64(networkDelay)/float64(targetNetworkDelay), p.reservedUntil-now; {
 	case load < 1 && pause <= 0:
@@ -78,9 +89,9 @@ func (p *packetSchedule[Source]) ObserveRoundTrip(now, roundTrip, queueDelay tim
 }
 
 // adoptSteadyRoundTrip raises baseRoundTrip if the path has become longer. It is called at the end of each interval.
-func (p *packetSchedule[Source]) adoptSteadyRoundTrip() {
-	p.minSteady, p.maxSteady = min(p.minSteady, p.minRoundTrip), max(p.maxSteady, p.minRoundTrip)
-	if p.minSteady-p.baseRoundTrip < targetNetworkDelay*3/4 || p.maxSteady-p.minSteady >= maxSteadySpread || p.rateLimit == 0 {
+func (p *packetSchedule[Source]) adoptSteadyRoundTrip(meanRoundTrip time.Duration) {
+	p.minSteady, p.maxSteady = min(p.minSteady, p.minRoundTrip), max(p.maxSteady, meanRoundTrip)
+	if p.minSteady-p.baseRoundTrip < minLinkQueueDelay || p.maxSteady-p.minSteady >= maxSteadySpread || p.rateLimit == 0 {
 		p.minSteady, p.maxSteady, p.steadyCount = p.minRoundTrip, p.minRoundTrip, 0
 	} else if p.steadyCount++; p.steadyCount == steadyIntervalCount {
 		p.baseRoundTrip, p.recentDelay, p.reservedUntil = p.minSteady, 0, 0

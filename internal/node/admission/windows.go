@@ -42,18 +42,21 @@ type Windows struct {
 	meanDelays [api.RequestClassCount]time.Duration
 	delays     queueDelays
 	adjustedAt time.Duration
+	link       linkWindow
 }
 
 // GetWindow returns the window of class, or 0 for no limit.
-func (w *Windows) GetWindow(class api.RequestClass) uint32 { return uint32(w.sizes[class]) }
+func (w *Windows) GetWindow(class api.RequestClass) uint32 {
+	return w.link.limitWindow(class, w.sizes[class])
+}
 
 // GrantWindow returns the window field of the response to a request of class that has queued for delay. If that is below
 // the mean, the queue has preferred the request's client, as for its older renewals. A common window would undo that.
 func (w *Windows) GrantWindow(class api.RequestClass, delay time.Duration) uint32 {
 	if w.sizes[class] == 0 {
-		return 0
+		return w.link.limitWindow(class, 0)
 	}
-	return uint32(w.sizes[class] * min(max(float64(w.meanDelays[class])/float64(delay+1), 1), maxWindowFactor))
+	return w.link.limitWindow(class, w.sizes[class]*min(max(float64(w.meanDelays[class])/float64(delay+1), 1), maxWindowFactor))
 }
 
 // IsOverloaded reports whether renewals or calls queue. Background requests only take the time that is left.
@@ -61,9 +64,13 @@ func (w *Windows) IsOverloaded() bool {
 	return w.sizes[api.RequestClass_REQUEST_CLASS_RENEWAL]+w.sizes[api.RequestClass_REQUEST_CLASS_CALL] != 0
 }
 
+// IsLimited is IsOverloaded, and also true while the node's link has a queue.
+func (w *Windows) IsLimited() bool { return w.IsOverloaded() || w.link.size != 0 }
+
 // Advance scales each window, once in each controlInterval, so that its class's queue delay approaches targetDelay.
 // No Controller may run meanwhile.
 func (w *Windows) Advance(now time.Duration) {
+	w.link.advance(now)
 	if now-w.adjustedAt < controlInterval {
 		return
 	}

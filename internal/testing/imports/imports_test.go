@@ -72,7 +72,7 @@ var rules = []struct {
 	},
 	{
 		name: "the client's pool and budget know no routes or calls", field: "Imports",
-		packages: `internal/clientcore/(pool|budget)`, forbidden: `internal/clientcore/(budget|pool|routes|flow|calls|leases|watches)`,
+		packages: `internal/clientcore/(pool|budget)`, forbidden: `internal/clientcore/(pool|routes|flow|calls|leases|watches)`,
 	},
 	{
 		name: "the client's routes and flow control know no calls", field: "Imports",
