@@ -70,8 +70,8 @@ With `-episodes lose-client-replies,probe-long-cut-z2`, one cut of three then ke
 The earlier fault had marked every node as failed for 30 s. So `Router._select_node` dialed an endpoint again each time, waited for that dial, and started no query.
 A call counts as stalled only for moments, because its owner keeps answering, and by the next moment another dial was due.
 
-[A patch](promise-record/python-route-query.patch) waits for a dial only if the best node has failed in the last 2 s. With it, five such cuts had a longest wait of 5.2 s.
-That is little evidence against a rate of one in three, and the package's tests have not run with it. It is not applied, and the bug is a [known issue](../docs/known-issues.md#the-python-client-can-miss-a-failover-soon-after-its-own-outage).
+A patch waits for a dial only if the best node has failed in the last 2 s. With it, five such cuts had a longest wait of 5.2 s.
+That is little evidence against a rate of one in three. It is [applied now](bugs/python-misses-failover-after-outage.md).
 
 ### Reports that were the recorder's fault
 

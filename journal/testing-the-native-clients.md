@@ -14,7 +14,7 @@ and used them from packages installed outside the checkout, on real processes of
 | Python | Port 72936 dialed port 7400. | Fixed |
 | Java | A watch of a key with an unpaired surrogate closed the whole client, and ended its leases. | Fixed |
 | Python | Wrong TLS settings fail only at the timeout. | [Open](../docs/known-issues.md#clients) |
-| Java | A connection that only the node has lost before its greeting delays lists and watches for 15 s. | [Open](../docs/known-issues.md#clients) |
+| Java | A connection that only the node has lost before its greeting delays lists and watches for 15 s. | [Fixed](bugs/java-waits-for-half-open-connection.md) |
 
 Reading found the first three, and the histories below showed none of the fixed bugs. Two smaller differences remain: Java's `clusterId("0")` means any cluster,
 and Java applies a put in a session that has ended, whose key is then removed. Go's code does the same, and Python raises.

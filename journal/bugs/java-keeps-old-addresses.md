@@ -15,8 +15,13 @@ Trigger: All nodes restart together, on new addresses behind their names.
 
 ## Fix
 
-**Open.** Proposed: Java 17 cannot bypass that cache, so it takes a resolver of its own.
+Java 17 has no call that bypasses that cache. But the cache's key is the name as it was given, and resolvers ignore the case of letters. So after a failure, `HostNames.resolveAgain` inverts
+the case of some of the name's first six letters, by the present second. All clients of a JVM share that second's result.
+
+We rejected a JVM-wide `networkaddress.cache.ttl`, which is the program's to set and is read only once, and JNDI's resolver, which ignores the hosts file and the search domains.
+
+A name with fewer than five letters has too few variants, so its addresses can still be up to 30 s old. So can those from `-Djdk.net.hosts.file`, whose reader compares the case.
 
 ## Test
 
-`KnownIssuesTest.clientFollowsANameToItsNewAddress` is an expected failure.
+`PathTest.clientFollowsANameToItsNewAddress`

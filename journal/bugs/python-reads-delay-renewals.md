@@ -15,8 +15,10 @@ The client has one connection for each node, and bounds only unsent requests. A 
 
 ## Fix
 
-**Open.** Proposed: Send an overdue renewal on a second connection, or bound the unanswered reads of a slow one.
+If 64 KiB have arrived ahead of the answer to a ping while a renewal is overdue, the client opens a second connection to that node, and sends its renewals there from then on.
+
+A bound on the unanswered reads comes too late: the first burst leaves before any response has shown its size. Replacing the connection would send every read again.
 
 ## Test
 
-`test_large_reads_on_a_slow_link_end_no_lease` is an expected failure.
+`test_large_reads_on_a_slow_link_end_no_lease`

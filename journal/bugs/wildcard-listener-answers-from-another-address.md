@@ -15,8 +15,11 @@ The socket neither receives nor sets the local address of a packet, so the route
 
 ## Fix
 
-**Open.** Proposed: Use `IP_PKTINFO` and `IPV6_PKTINFO`.
+From its third join on, Java uses a socket that is not connected, as Go always does. It connects that again if the accept comes from the dialed address, since only a connected socket reports a closed port.
+Java also kept one time for "UDP is blocked", which any node's packet reset, so that several blocked nodes got a connection only every 4 s. Once one connection has shown a block, the others now need no such pause for 10 s.
+
+The node's side is **open**, and matters behind a stateful firewall. Proposed: Use `IP_PKTINFO` and `IPV6_PKTINFO`.
 
 ## Test
 
-`TestWildcardListenerAnswersFromTheAddressOfTheRequest` is an expected failure.
+`TestWildcardListenerAnswersFromTheAddressOfTheRequest` is an expected failure. `PathTest.nodeMayAnswerPacketsFromAnotherAddress` covers Java.

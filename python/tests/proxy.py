@@ -123,3 +123,18 @@ class Proxy:
             return self.resolve_fault
         self.attempts.append(attempt)
         return self.faults.pop(0) if self.faults else self.default_fault
+
+
+class SlowProxy(Proxy):
+    """Passes bytes in order, and about 500 KB of responses a second on each connection."""
+
+    def _serve_connection(self, connection):
+        def copy_bytes(source, destination, delay_seconds):
+            while chunk := source.recv(10_000):
+                destination.sendall(chunk)
+                time.sleep(delay_seconds)
+
+        node = socket.create_connection(self.node_address.split(":"))
+        self.connections.append(node)
+        self._start_thread(copy_bytes, connection, node, 0)
+        copy_bytes(node, connection, 0.02)

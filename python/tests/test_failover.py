@@ -10,7 +10,6 @@ import epochkv
 from cluster import TIMEOUT_SECONDS, wait_until
 from epochkv._native import node
 from epochkv.api import protocol_pb2 as protocol
-from known_issues import KnownIssueError, expected_failure
 from proxy import Proxy, drop_response, forward_attempt, ignore_attempt, reject_with
 
 LONG_TTL = 3600
@@ -142,17 +141,14 @@ def test_unavailable_partition_and_lock_timeout_move_no_other_call(cluster, prox
     assert {attempt.request.key for attempt in proxy.attempts} == {other_key.encode()}
 
 
-@expected_failure(is_intermittent=True)
 def test_call_skips_adjacent_isolated_endpoints(cluster, key):
-    """A busy machine can delay a dial, which makes the client skip that endpoint."""
     with contextlib.ExitStack() as stack:
         proxies = [stack.enter_context(contextlib.closing(Proxy(cluster.endpoints[0]))) for _ in range(8)]
         for proxy in proxies:
             isolate_proxy(proxy, lambda attempt: time.sleep(0.5) or redirect_attempt(attempt))
         with connect_through(*(proxy.address for proxy in proxies), *cluster.endpoints, timeout=60) as client:
             client.get(key)
-    if all(proxy.attempts for proxy in proxies):
-        raise KnownIssueError(f"the call has tried all {len(proxies)} isolated endpoints, expected fewer")
+    assert not all(proxy.attempts for proxy in proxies)
 
 
 @pytest.mark.parametrize("is_renewal", [False, True])

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -17,7 +16,7 @@ from epochkv import Transaction
 from epochkv._blocking.threads import get_loop_thread
 from epochkv.api import protocol_pb2 as protocol
 from known_issues import KnownIssueError, expected_failure
-from proxy import Proxy, reject_with
+from proxy import reject_with
 
 # The time for which a test waits for something that the bug prevents for good.
 SYMPTOM_SECONDS = 3
@@ -78,37 +77,6 @@ def test_interrupted_exit_ends_the_renewals(client, key, monkeypatch):
         is_interrupted.set()
     if not lease.wait_until_ended(SYMPTOM_SECONDS):
         raise KnownIssueError("the handle is valid after its block, expected its end")
-
-
-class SlowProxy(Proxy):
-    """Passes bytes in order, and about 500 KB of responses a second on each connection."""
-
-    def _serve_connection(self, connection):
-        def copy_bytes(source, destination, delay_seconds):
-            while chunk := source.recv(10_000):
-                destination.sendall(chunk)
-                time.sleep(delay_seconds)
-
-        node = socket.create_connection(self.node_address.split(":"))
-        self.connections.append(node)
-        self._start_thread(copy_bytes, connection, node, 0)
-        copy_bytes(node, connection, 0.02)
-
-
-@expected_failure()
-def test_large_reads_on_a_slow_link_end_no_lease(cluster, client, executor, key):
-    for index in range(16):
-        client.put(f"{key}{index}", bytes(1 << 20))
-    cluster.move_owner_first(key)
-    with (
-        contextlib.closing(SlowProxy(cluster.endpoints[0])) as proxy,
-        epochkv.Client(proxy.address, endpoints_only=True, timeout=TIMEOUT_SECONDS) as reader,
-    ):
-        lease = reader.acquire_lease(key, ttl=3)
-        for index in range(16):
-            executor.submit(reader.get, f"{key}{index}")
-        if lease.wait_until_ended(10):
-            raise KnownIssueError("the lease has ended, expected that its renewals pass the responses of the reads")
 
 
 class LoopWithPlainHandles(asyncio.SelectorEventLoop):

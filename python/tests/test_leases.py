@@ -8,10 +8,10 @@ import weakref
 import pytest
 
 import epochkv
-from cluster import TIMEOUT_SECONDS
+from cluster import TIMEOUT_SECONDS, wait_until
 from epochkv import Transaction
 from epochkv.api import protocol_pb2 as protocol
-from proxy import drop_response, forward_attempt, reject_with
+from proxy import SlowProxy, drop_response, forward_attempt, reject_with
 
 # No renewal falls within a test.
 LONG_TTL = 3600
@@ -293,3 +293,25 @@ def test_revoke_leases_ends_read_locks_beyond_one_page(client, other_client, key
         assert client.revoke_leases("dead", prefix=key, immediate=True) == len(leases)
         assert not any(lease.is_held() for lease in leases)
     assert client.get(key + "shared") is None
+
+
+def test_large_reads_on_a_slow_link_end_no_lease(cluster, client, executor, key):
+    for index in range(16):
+        client.put(f"{key}{index}", bytes(1 << 20))
+    cluster.move_owner_first(key)
+    with (
+        contextlib.closing(SlowProxy(cluster.endpoints[0])) as proxy,
+        epochkv.Client(proxy.address, endpoints_only=True, timeout=TIMEOUT_SECONDS) as reader,
+    ):
+        lease = reader.acquire_lease(key, ttl=3)
+        for index in range(16):
+            executor.submit(reader.get, f"{key}{index}")
+        assert not lease.wait_until_ended(10)
+
+
+def test_resent_renewal_counts_from_its_own_attempt(proxied_client, proxy, key):
+    lease = proxied_client.acquire_lease(key, ttl=20)
+    proxy.attempts.clear()
+    proxy.default_fault = lambda attempt: attempt.forward() if attempt.time > proxy.attempts[0].time + 2 else None
+    wait_until(lambda: proxy.attempts and time.monotonic() + lease.get_remaining() > proxy.attempts[0].time + 20)
+    assert proxy.attempts[-1].request.sequence != proxy.attempts[0].request.sequence

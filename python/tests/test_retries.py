@@ -90,4 +90,4 @@ def test_successful_retry_returns_its_budget(proxied_client, proxy, key, monkeyp
     for _ in range(70):
         proxy.faults = [reject_with(protocol.STATUS_OVERLOADED)]
         assert proxied_client.get(key) is None
-        monkeypatch.setattr("epochkv._native.routes._RETRIES_PER_SECOND", 0)
+        monkeypatch.setattr("epochkv._native.budget._RETRIES_PER_SECOND", 0)

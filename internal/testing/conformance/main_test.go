@@ -53,6 +53,8 @@ var (
 // The longest cases come first.
 var testCases = []testCase{
 	{name: "reconnect", run: runReconnect, layout: plainLayout},
+	{name: "isolation", run: runIsolation, layout: zoneLayout},
+	{name: "lost-renewal", run: runLostRenewal, layout: plainLayout},
 	{name: "certificate-renewal", run: runCertificateRenewal, layout: tlsLayout},
 	{name: "deadline", run: runDeadline, layout: plainLayout},
 	{name: "zone-loss", run: runZoneLoss, layout: zoneLayout},
@@ -66,6 +68,7 @@ var testCases = []testCase{
 	{name: "unknown-write", run: runUnknownWrite, layout: plainLayout},
 	{name: "window", run: runWindow, layout: plainLayout},
 	{name: "overload", run: runOverload, layout: plainLayout},
+	{name: "retry-budget", run: runRetryBudget, layout: plainLayout},
 	{name: "lost-reply", run: runLostReply, layout: plainLayout, isShort: true},
 	{name: "paused-client", run: runPausedClient, layout: plainLayout},
 	{name: "handoff", run: runHandoff, layout: plainLayout},

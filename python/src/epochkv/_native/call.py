@@ -4,6 +4,7 @@ import asyncio
 import math
 from typing import TYPE_CHECKING
 
+from .._clock import Instant
 from ..api import protocol_pb2 as protocol
 from ..api.request_pb2 import Request, Response
 from .routes import Route, hash_key
@@ -59,10 +60,15 @@ class Call:
         self.route: Route | None = None
         self.node: Node | None = None
         self.attempt_id = 0
-        self.earlier_attempts: tuple[tuple[Node, int], ...] = ()
+        # The node, the call ID and the restart_instant of each superseded attempt.
+        self.earlier_attempts: tuple[tuple[Node, int, Instant | None], ...] = ()
+        # A plain renewal can take a new request ID. The instant precedes its first attempt with that.
+        self.restart_instant: Instant | None = None
+        self.restart_time = start_time
         # The number of a write's attempts that may have applied, or may still apply.
         self.unknown_count = 0
         self.failure_count = 0
+        self.has_paid_retry = False
         # The time at which the client received the write's seen version.
         self.seen_time = -math.inf
         # The time at which the node should answer the attempt.
@@ -81,7 +87,7 @@ class Call:
         """Makes the call wait for its next dispatch. An unanswered attempt can still end it with a success."""
         if node := self.node:
             if self.attempt_id:
-                self.earlier_attempts += ((node, self.attempt_id),)
+                self.earlier_attempts += ((node, self.attempt_id, self.restart_instant),)
             else:
                 node.remove_held_call(self)
         self.node, self.attempt_id, self.review_time, self.retry_time = None, 0, 0.0, math.inf

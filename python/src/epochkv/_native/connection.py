@@ -30,6 +30,7 @@ class Connection(asyncio.Protocol):
         self.tls_context = tls_context
         self._tls = TLSLayer(tls_context, host) if tls_context else None
         self.is_full = False
+        self.received_byte_count = 0
         self.on_input: Callable[[list[Response]], object] = lambda _: None
         self.on_drain: Callable[[], object] = lambda: None
         self.on_close: Callable[[Exception], object] = lambda _: None
@@ -70,6 +71,7 @@ class Connection(asyncio.Protocol):
         self.on_close(error or ConnectionError("the node has closed the connection"))
 
     def data_received(self, data: bytes) -> None:
+        self.received_byte_count += len(data)
         if self._tls:
             try:
                 data = self._tls.decrypt(data)

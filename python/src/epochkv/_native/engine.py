@@ -11,6 +11,7 @@ import weakref
 from collections.abc import Callable, Sequence
 
 from .. import _errors
+from .._clock import read_clocks
 from .._errors import ClosedError, Error, OutcomeUnknownError, OverloadedError, UnavailableError, WrongClusterError
 from .._tls import Credentials
 from ..api import protocol_pb2 as protocol
@@ -22,9 +23,10 @@ from .router import Router
 from .routes import Route
 from .unresolved import UnresolvedWrites, is_plain_renewal
 
-# An older seen version leaves a write too little time for its retries. A plain renewal can start again instead.
+# An older seen version leaves a write too little time for its retries.
 _MAX_SEEN_VERSION_AGE_SECONDS = 7.0
-_MAX_RENEWAL_SEEN_VERSION_AGE_SECONDS = 20.0
+# A later attempt of a plain renewal takes a new request ID, so that its success gives the lease a whole TTL.
+_RENEWAL_RESTART_SECONDS = 1.0
 _IDEMPOTENCY_GRACE_SECONDS = 60.0
 _CLOSE_TIMEOUT_SECONDS = 0.5
 
@@ -160,7 +162,7 @@ class Engine:
             self.fail_call(call, ClosedError(self.closed_error))
         for task in tasks:
             task.cancel()
-        for node in self.router.nodes.values():
+        for node in self.router.list_connections():
             node.disconnect()
         if tasks:
             await asyncio.wait(tasks)
@@ -203,7 +205,10 @@ class Engine:
         if node is not call.node or response.call_id != call.attempt_id:
             # After a retry, only the success of an earlier attempt is the outcome.
             if status == protocol.STATUS_OK:
-                self._finish_call(call, response)
+                for earlier_node, attempt_id, restart_instant in call.earlier_attempts:
+                    if earlier_node is node and attempt_id == response.call_id:
+                        call.restart_instant = restart_instant
+                        self._finish_call(call, response)
             return
         route = call.route
         assert route is not None
@@ -216,8 +221,12 @@ class Engine:
             route.seen_time, version = now, response.commit_version
             if version > route.seen_version:
                 route.seen_version = version
-        if call.failure_count:
-            route.record_retry_success()
+        self.router.budget.outcome_count += 1
+        if call.has_paid_retry:
+            self.router.budget.record_retry_success(route, now)
+            self.reviewer.schedule_review()
+        if self.router.isolation.waiting_nodes:
+            self.router.isolation.record_outcome()
             self.reviewer.schedule_review()
         self._finish_call(call, response)
 
@@ -233,10 +242,15 @@ class Engine:
         elif status == protocol.STATUS_OUTCOME_EXPIRED:
             call.unknown_count -= call.is_write
             is_key_used = request.idempotency_key and not (response.is_seen_version_stale and self._is_new(call, now))
-            if call.unknown_count or is_key_used or not call.is_write:
+            if (call.unknown_count and not is_plain_renewal(request)) or is_key_used or not call.is_write:
                 self.fail_call(call, call.last_error)
                 return
-            route.seen_version, route.seen_time, call.seen_time = response.commit_version, now, -math.inf
+            route.seen_version, route.seen_time = response.commit_version, now
+            call.seen_time = call.restart_time = -math.inf
+            if call.failure_count == 0:  # The attempt has served as a probe.
+                call.failure_count = 1
+                self.dispatch_call(call, now)
+                return
         if status == protocol.STATUS_REDIRECT and request.operation == protocol.OPERATION_WATCH:
             request.after_version = max(request.after_version, response.commit_version)
         call.failure_count += 1
@@ -304,10 +318,12 @@ class Engine:
         if is_relayed or now != call.start_time:
             request.allow_forwarding = is_relayed
         node = router.select_relay(route, now) if is_relayed else route.owner
-        if node is None:
+        if node is None or (router.isolation.silence_time != math.inf and not router.isolation.admit_trial(node, now)):
             self._schedule_first_review(call, now)
         elif not call.is_write or self._identify_write(call, route, now):
             request.partition, request.epoch = route.partition, route.epoch
+            if call.queue_index == RENEWAL_QUEUE and node.bypass and node.bypass.is_responsive:
+                node = node.bypass
             node.submit_call(call, now)
 
     def _schedule_first_review(self, call: Call, now: float) -> None:
@@ -321,11 +337,14 @@ class Engine:
         if idempotency_key and self.unresolved.is_outcome_lost(idempotency_key, now):
             self.fail_call(call, UnavailableError("a restore has dropped the outcomes of idempotency keys"))
             return False
-        if now - call.seen_time > _MAX_SEEN_VERSION_AGE_SECONDS and self._is_new(call, now):
-            age = now - route.seen_time
-            if age > _MAX_SEEN_VERSION_AGE_SECONDS and (
-                age > _MAX_RENEWAL_SEEN_VERSION_AGE_SECONDS or not is_plain_renewal(request)
-            ):
+        if is_plain_renewal(request) and not idempotency_key:
+            # It needs no probe, because it starts again if its seen version is too old.
+            if now - call.restart_time > _RENEWAL_RESTART_SECONDS:
+                request.sequence, call.restart_time, call.restart_instant = 0, now, read_clocks()
+            if request.sequence == 0:
+                request.seen_version = route.seen_version
+        elif now - call.seen_time > _MAX_SEEN_VERSION_AGE_SECONDS and self._is_new(call, now):
+            if now - route.seen_time > _MAX_SEEN_VERSION_AGE_SECONDS:
                 self._wait_for_probe(call, route)
                 return False
             request.sequence, request.seen_version, call.seen_time = 0, route.seen_version, route.seen_time
@@ -363,7 +382,7 @@ class Engine:
         self.calls.pop(call, None)
         if call.node:
             call.leave_node()
-        for node, attempt_id in call.earlier_attempts:
+        for node, attempt_id, _ in call.earlier_attempts:
             node.attempts.pop(attempt_id, None)
 
     def _finish_call(self, call: Call, response: Response) -> None:

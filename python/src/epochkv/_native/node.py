@@ -12,6 +12,7 @@ from .._errors import Error, TooLargeError, UnavailableError
 from ..api import protocol_pb2 as protocol
 from ..api.connection_pb2 import Hello
 from ..api.request_pb2 import Request, Response
+from .budget import Query
 from .call import CALL_QUEUE, POLL_QUEUE, RENEWAL_QUEUE, Call
 from .connection import MAX_FRAME_BYTES, Connection, open_connection
 
@@ -23,9 +24,17 @@ _HELLO = Hello(protocol_version=3).SerializeToString()
 _DIAL_TIMEOUT_SECONDS = 10.0
 _DRAIN_SECONDS = 15.0
 _PING_TIMEOUT_SECONDS = 0.15
-# A silent connection is replaced after this long. An endpoint can be a load balancer, which may choose another node.
+# After a window, a pause or an isolation, delays are more likely from load, so a ping and its timeout come later.
+_BUSY_SECONDS, _BUSY_DELAY_SECONDS = 10.0, 1.0
+_MAX_PING_INTERVAL_SECONDS = 4.0
+# Renewals get a connection of their own if this much has arrived ahead of the answer to an overdue ping.
+_BACKLOG_BYTES = 64 << 10
+# A silent connection is replaced after this long. An address that no route names can be a load balancer,
+# which may choose another node.
 _MEMBER_SILENCE_SECONDS = 7.0
 _ENDPOINT_SILENCE_SECONDS = 2.0
+# After an isolation that a lease survives, TCP resumes within this long. That costs a node less than a handshake.
+_MAX_BACKOFF_SECONDS = 15.0
 # An unanswered request stops counting toward the window after this long, plus the node's request delay.
 _WINDOW_EXPIRY_SECONDS = 1.0
 
@@ -38,9 +47,14 @@ def describe_response(address: str, response: Response) -> str:
 class Node:
     """Takes calls only while is_responsive, which needs a greeting from the client's cluster. Times are monotonic."""
 
-    def __init__(self, address: str, router: "Router") -> None:
+    def __init__(self, address: str, router: "Router", primary: "Node | None" = None) -> None:
         self.address = address
         self.name = ""
+        self.is_member = False
+        # The bypass is a second connection, on which renewals pass large responses. Its primary is this node.
+        self.bypass: Node | None = None
+        self.primary = primary or self
+        self._busy_end = -math.inf
         self.connection: Connection | None = None
         self.is_responsive = False
         # The time since which the node has been needed, and has not been responsive.
@@ -56,6 +70,7 @@ class Node:
         self._last_call_id = self._dial_count = self._dial_failure_count = 0
         self._next_dial_time = self._last_ping_time = self._pause_end = -math.inf
         self._ping_times: dict[int, float] = {}
+        self._pinged_byte_count = 0
         self._queries: dict[int, asyncio.Future[Response | None]] = {}
         # Each of these has one element for each queue. A window of 0 is unlimited.
         self._held: list[collections.OrderedDict[Call, None]] = [collections.OrderedDict() for _ in range(3)]
@@ -66,11 +81,23 @@ class Node:
     def can_dial(self, now: float) -> bool:
         return self.dial_task is None and now >= self._next_dial_time
 
+    def get_busy_delay(self, now: float) -> float:
+        return _BUSY_DELAY_SECONDS if now < self._busy_end else 0.0
+
+    def record_isolation_end(self, now: float) -> None:
+        """The isolation explains the node's silence until now."""
+        self.mark_busy(now)
+        if self.failure_time != math.inf:
+            self.failure_time = now
+        if self.dial_task and self.connection:
+            self.dial_task.cancel()
+
     def start_dial(self, now: float) -> None:
         """Dials unless a dial is in progress or backing off. An existing connection stays until the new one works."""
         if not self.is_responsive:
             self.failure_time = min(self.failure_time, now)
-        if self.can_dial(now):
+        is_first = self.dial_time == -math.inf or self.outcome_time > self.dial_time
+        if self.can_dial(now) and (is_first or self._router.budget.admit_query(Query.DIAL, now)):
             self.dial_time = now
             self.dial_task = self._router.start_task(self._dial())
             self.dial_task.add_done_callback(self._end_dial)
@@ -88,24 +115,51 @@ class Node:
 
     def check_health(self, now: float) -> None:
         """Pings the node, suspects it, or dials it. It runs repeatedly while a response is overdue."""
-        if self.connection is None:
-            self.start_dial(now)
+        isolation = self._router.isolation
+        if self in isolation.waiting_nodes:
             return
-        if self._ping_times:
-            silence = now - max(next(iter(self._ping_times.values())), self.heard_time)
-            if self.is_responsive and silence > _PING_TIMEOUT_SECONDS + 2 * (
-                self.round_trip + self._router.engine.reviewer.loop_delay
-            ):
-                self.is_responsive, self.failure_time = False, now
-                self.last_error = UnavailableError(f"{self.address} does not answer a ping")
-                self._router.engine.reviewer.schedule_review()
-        max_silence = _ENDPOINT_SILENCE_SECONDS if self in self._router.endpoints else _MEMBER_SILENCE_SECONDS
-        if now - self.failure_time > max_silence + 4 * self.round_trip:
+        max_silence = _MEMBER_SILENCE_SECONDS if self.is_member else _ENDPOINT_SILENCE_SECONDS
+        if self.is_member and self.failure_time == isolation.end_time:
+            max_silence = _MAX_BACKOFF_SECONDS
+        needs_dial = self.connection is None or now - self.failure_time > max_silence + 4 * self.round_trip
+        if needs_dial and not isolation.is_active(now):  # The router spaces the dials of an isolated client.
             self.start_dial(now)
-        if now - self._last_ping_time >= (2.0 if self.is_limited else 1.0 if self._ping_times else OVERDUE_SECONDS):
-            self._last_ping_time = self._ping_times[self._send_request(Request(operation=protocol.OPERATION_PING))] = (
-                now
-            )
+        if self.connection is None:
+            self.failure_time = min(self.failure_time, now)
+            return
+        interval = OVERDUE_SECONDS + min(self.request_delay, _BUSY_DELAY_SECONDS)
+        if self._ping_times:
+            first_ping_time = next(iter(self._ping_times.values()))
+            self._check_ping(self.connection, first_ping_time, now)
+            # TCP repeats the first ping. Only a proxy can have lost it.
+            interval = min(max(self._last_ping_time - first_ping_time, 1.0), _MAX_PING_INTERVAL_SECONDS)
+        if now - self._last_ping_time < max(interval, 2 * self.get_busy_delay(now)):
+            return
+        budget = self._router.budget
+        if (not self._ping_times and now >= budget.congestion_end) or budget.admit_query(Query.PING, now):
+            if not self._ping_times:
+                self._pinged_byte_count = self.connection.received_byte_count
+            self._ping_times[self._send_request(Request(operation=protocol.OPERATION_PING))] = now
+            self._last_ping_time = now
+
+    def _check_ping(self, connection: Connection, ping_time: float, now: float) -> None:
+        reviewer = self._router.engine.reviewer
+        timeout = _PING_TIMEOUT_SECONDS + 2 * (self.round_trip + reviewer.loop_delay)
+        if not self.is_responsive or now - ping_time <= timeout:
+            return
+        if now - max(ping_time, self.heard_time) > timeout + self.get_busy_delay(now):
+            self.is_responsive, self.failure_time = False, now
+            self.last_error = UnavailableError(f"{self.address} does not answer a ping")
+            self._router.isolation.record_failure(now)
+            reviewer.schedule_review()
+
+    def open_bypass(self, now: float) -> None:
+        """Follows an overdue renewal. It has no effect unless responses are in the renewal's way."""
+        if self.connection and self._ping_times and self.primary is self:
+            is_backlogged = self.connection.received_byte_count - self._pinged_byte_count >= _BACKLOG_BYTES
+            if is_backlogged and now - next(iter(self._ping_times.values())) > _PING_TIMEOUT_SECONDS:
+                self.bypass = self.bypass or Node(self.address, self._router, self)
+                self.bypass.start_dial(now)
 
     async def send_query(self, request: Request, timeout: float) -> Response | None:
         """Makes one attempt, outside the flow control. Returns None if the node fails or is silent."""
@@ -116,7 +170,7 @@ class Node:
         future = self._queries[call_id] = asyncio.get_running_loop().create_future()
         try:
             while not future.done() and self.is_responsive and (now := time.monotonic()) < deadline:
-                if self.heard_time < send_time < now - OVERDUE_SECONDS - self.round_trip:
+                if self.heard_time < send_time < now - OVERDUE_SECONDS - self.round_trip - self.get_busy_delay(now):
                     self.check_health(now)
                 await asyncio.wait([future], timeout=0.05)
             return future.result() if future.done() else None
@@ -186,6 +240,9 @@ class Node:
     def _handle_input(self, responses: list[Response]) -> None:
         now = self.heard_time = time.monotonic()
         engine, connection = self._router.engine, self.connection
+        self._router.budget.response_count += len(responses)
+        if self._router.isolation.silence_time != math.inf:
+            self._router.end_silence(self, now)
         if not self.is_responsive:
             if self.dial_task:
                 self.dial_task.cancel()
@@ -194,6 +251,7 @@ class Node:
             call = self.attempts.pop(response.call_id, None)
             if response.retry_after_ms:
                 self._pause_end, self.is_limited = now + response.retry_after_ms / 1000, True
+                self.mark_busy(now)
             if call is None:
                 self._handle_other_response(response, now)
             else:
@@ -208,6 +266,8 @@ class Node:
     def _update_window(self, queue_index: int, response: Response) -> None:
         if queue_index != POLL_QUEUE:
             self._windows[queue_index], self.is_limited = response.window, True
+            if response.window:
+                self.mark_busy(self.heard_time)
             counted = self._counted[queue_index]
             while counted and counted[0][0] <= response.call_id:
                 counted.popleft()
@@ -220,17 +280,25 @@ class Node:
             self.request_delay = response.request_delay_ms / 1000
             self._windows[:2] = response.windows[: CALL_QUEUE + 1] or (0, 0)
             self.is_limited = True
+            if any(self._windows):
+                self.mark_busy(now)
         elif (future := self._queries.get(response.call_id)) and not future.done():
             future.set_result(response)
         elif response.call_id == 0 and response.status != protocol.STATUS_OK:
             self.fail_connection(UnavailableError(describe_response(self.address, response)))
 
+    def mark_busy(self, now: float) -> None:
+        self._busy_end = self._router.budget.congestion_end = now + _BUSY_SECONDS
+
     def _mark_responsive(self) -> None:
         self.is_responsive, self.failure_time, self.last_error = True, math.inf, None
+        self._router.isolation.waiting_nodes.discard(self)
         self._router.engine.reviewer.schedule_review()
 
     def fail_connection(self, error: Error) -> None:
         self._delay_dial()
+        if self.attempts:
+            self._router.isolation.record_failure(time.monotonic())
         self.disconnect(error)
 
     def _delay_dial(self) -> None:
@@ -255,9 +323,12 @@ class Node:
                 raise
             self.last_error = error if isinstance(error, Error) else UnavailableError(f"{self.address}: {error!r}")
             self._delay_dial()
+            if self.name and self.dial_time == self.failure_time:
+                self._router.isolation.record_failure(time.monotonic())
             if isinstance(error, ssl.SSLCertVerificationError):
                 self.disconnect(self.last_error)  # The same server may be behind the existing connection.
         else:
+            self._router.end_silence(self, time.monotonic())
             if self.connection and self.attempts:
                 self._drain_connection(self.connection)
                 self.connection = None

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from .._errors import OverloadedError
 from ..api import protocol_pb2 as protocol
-from .call import POLL_QUEUE, Call
+from .call import POLL_QUEUE, RENEWAL_QUEUE, Call
 from .node import OVERDUE_SECONDS, Node
 from .routes import Route
 
@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from .engine import Engine
 
 _REVIEW_INTERVAL_SECONDS = 0.05
+_ISOLATED_REVIEW_INTERVAL_SECONDS = 0.25
 # If many calls wait, reviews are spaced so that they take this share of the time.
 _MAX_REVIEW_SHARE = 0.2
 _MAX_LOOP_DELAY_SECONDS = 0.5
@@ -22,6 +23,16 @@ _STALL_SECONDS = 1.25
 # The node of a long poll is pinged after this long without a response.
 _POLL_SILENCE_SECONDS = 1.0
 _REDIRECT_WAIT_SECONDS = 0.5
+# A renewal is resent after this share of its remaining time, and at least the minimum, whatever its node reports
+# and the budget allows. The remaining time counts up to the default TTL.
+_RENEWAL_TIMEOUT_SHARE, _MIN_RENEWAL_TIMEOUT_SECONDS = 1 / 3, 3.0
+_MAX_REMAINING_SECONDS = 20.0
+
+
+def _is_resend_due(call: Call, now: float) -> bool:
+    remaining = min(call.deadline - call.due_time, _MAX_REMAINING_SECONDS)
+    timeout = max(remaining * _RENEWAL_TIMEOUT_SHARE, _MIN_RENEWAL_TIMEOUT_SECONDS)
+    return call.queue_index == RENEWAL_QUEUE and now - call.due_time > timeout
 
 
 class Reviewer:
@@ -34,6 +45,8 @@ class Reviewer:
         self._review_timer: asyncio.TimerHandle | None = None
         self._needs_full_review = False
         self._earliest_review_time = 0.0
+        # The calls of the present review whose retries need the budget.
+        self._due_calls: dict[Route, list[Call]] = {}
 
     def start_reviews(self) -> None:
         """They continue for as long as the engine has calls."""
@@ -59,7 +72,10 @@ class Reviewer:
         unrouted_hashes: dict[int, None] = {}
         stalled_routes: set[Route] = set()
         nodes: dict[Node, bool] = {}
+        isolation, interval = self._engine.router.isolation, _REVIEW_INTERVAL_SECONDS
         try:
+            if isolation.waiting_nodes:
+                self._advance_turns(now)
             for call in calls:
                 if call not in self._engine.calls:
                     continue
@@ -69,6 +85,7 @@ class Reviewer:
                     stalled_routes.add(call.route)
                 elif call.route is None and call in self._engine.calls:
                     unrouted_hashes[call.key_hash] = None
+            self._release_retries(now)
             for node, is_overdue in nodes.items():
                 node.release_calls(now)
                 if is_overdue:
@@ -77,18 +94,34 @@ class Reviewer:
                 self._engine.router.look_up_routes(list(unrouted_hashes), now)
             if stalled_routes:
                 self._engine.router.subscribe_to_routes(stalled_routes, now)
+            if isolation.is_active(now):
+                deadline = min((call.deadline for call in self._engine.calls), default=math.inf)
+                interval = max(interval, min(deadline - now, _ISOLATED_REVIEW_INTERVAL_SECONDS))
         finally:
             pause = min((time.thread_time() - start_cpu_time) / _MAX_REVIEW_SHARE, _MAX_LOOP_DELAY_SECONDS)
             self._earliest_review_time = now + pause
             if self._engine.calls and self._review_timer is None:
-                self._review_timer = self._engine.loop.call_later(
-                    max(pause, _REVIEW_INTERVAL_SECONDS), self._review_calls
-                )
+                self._review_timer = self._engine.loop.call_later(max(pause, interval), self._review_calls)
+
+    def _release_retries(self, now: float) -> None:
+        due_calls, self._due_calls = self._due_calls, {}
+        for call in self._engine.router.budget.admit_retries(due_calls, len(self._engine.calls), now):
+            if call in self._engine.calls:
+                self._resend_call(call, now)
+
+    def _advance_turns(self, now: float) -> None:
+        deadlines: dict[Node, float] = {}
+        for call in self._engine.calls:
+            if call.route:
+                deadlines[call.route.owner] = min(deadlines.get(call.route.owner, math.inf), call.deadline)
+        self._engine.router.isolation.advance_turns(deadlines, now)
 
     def _review_call(self, call: Call, nodes: dict[Node, bool], now: float) -> bool:
         """Advances call, and reports whether it waits for a newer route. It marks an overdue node in nodes."""
         route, node = call.route, call.node
         if route is not None and route.is_current:
+            if route.owner in self._engine.router.isolation.waiting_nodes:
+                return False
             if node is not None:
                 if node.is_responsive:
                     return self._review_attempt(call, route, node, nodes, now)
@@ -97,9 +130,12 @@ class Reviewer:
                 if other is None:
                     return True
             elif call.retry_time != math.inf:
-                if now < call.retry_time or not route.take_retry(now):
-                    return not isinstance(call.last_error, OverloadedError) or now - call.start_time > _STALL_SECONDS
-            elif route.probe_waiters is not None and call.is_write and call.unknown_count == 0:
+                if now < call.retry_time or not _is_resend_due(call, now):
+                    if now >= call.retry_time:
+                        self._due_calls.setdefault(route, []).append(call)
+                    stall_time = call.start_time + _STALL_SECONDS + route.owner.get_busy_delay(now)
+                    return not isinstance(call.last_error, OverloadedError) or now > stall_time
+            elif route.probe_waiters is not None and call in route.probe_waiters and call.is_write:
                 return False
         elif route and node and node.is_responsive and self._awaits_redirect(call, now - route.replace_time):
             call.review_time = 0.0
@@ -120,18 +156,34 @@ class Reviewer:
 
     def _review_attempt(self, call: Call, route: Route, node: Node, nodes: dict[Node, bool], now: float) -> bool:
         overdue_time = now - call.due_time - node.request_delay - node.round_trip - 2 * self.loop_delay
-        if call.attempt_id == 0 or overdue_time < OVERDUE_SECONDS:
-            nodes[node] = nodes.get(node, False) or now - node.heard_time > _POLL_SILENCE_SECONDS
+        if call.queue_index == RENEWAL_QUEUE and call.attempt_id:
+            if _is_resend_due(call, now) or (node.bypass and node.bypass.is_responsive):
+                self._resend_call(call, now)
+                return now - call.start_time > _MIN_RENEWAL_TIMEOUT_SECONDS
+            node.open_bypass(now)
+        if call.attempt_id == 0 or overdue_time < OVERDUE_SECONDS + node.get_busy_delay(now):
+            # A short request has had no time for its answer, however long the connection was idle before it.
+            silence = now - (
+                max(node.heard_time, call.due_time)
+                if call.attempt_id and call.queue_index != POLL_QUEUE
+                else node.heard_time
+            )
+            silence -= node.get_busy_delay(now)
+            nodes[node] = nodes.get(node, False) or silence > _POLL_SILENCE_SECONDS
             if call.attempt_id and call.queue_index == POLL_QUEUE:
                 call.review_time = min(now + _POLL_SILENCE_SECONDS / 2, call.due_time + OVERDUE_SECONDS)
             return False
         nodes[node] = True
         # The attempt is lost if the node has answered a ping that left long after it.
         loss_delay = max(2 * OVERDUE_SECONDS, 2 * node.request_delay) * 2 ** min(len(call.earlier_attempts), 3)
-        if node.confirmed_time > call.due_time + loss_delay and route.take_retry(now):
-            if call.request.allow_forwarding:
-                route.record_relay_failure(node, now)
+        if node.confirmed_time > call.due_time + loss_delay:
+            self._due_calls.setdefault(route, []).append(call)
+        return overdue_time > _STALL_SECONDS + node.get_busy_delay(now) or call.failure_count > 0
+
+    def _resend_call(self, call: Call, now: float) -> None:
+        if call.node and call.route:
             call.failure_count += 1
-            call.leave_node()
-            self._engine.dispatch_call(call, now)
-        return overdue_time > _STALL_SECONDS or call.failure_count > 0
+            if call.request.allow_forwarding:
+                call.route.record_relay_failure(call.node, now)
+        call.leave_node()
+        self._engine.dispatch_call(call, now)

@@ -12,6 +12,8 @@ from .._errors import Error, PermissionDeniedError, UnavailableError, WrongClust
 from .._tls import Credentials
 from ..api import protocol_pb2 as protocol
 from ..api.request_pb2 import Request, Response
+from .budget import Budget, Query
+from .isolation import Isolation
 from .node import Node, describe_response
 from .routes import Route, RouteTable
 
@@ -29,7 +31,12 @@ _REDIAL_SECONDS = 2.0
 # If this many nodes respond and none helps, the fault is not theirs, and the client dials no further member.
 _MAX_SEARCHED_NODE_COUNT = 8
 _DIAL_INTERVAL_SECONDS = 0.25
-# A node that has failed is used again only if a new dial takes longer than this.
+# An isolated client dials at most this often. While a dial is in progress, a busy node may have queued its handshake.
+_ISOLATED_DIAL_INTERVAL_SECONDS, _ISOLATED_HANDSHAKE_SECONDS = 0.5, 3.0
+# If this many endpoints have failed as the relay of a route, the client probes the others in parallel.
+_MAX_FAILED_RELAY_COUNT = 2
+_RELAY_PROBE_TIMEOUT_SECONDS = 2.0
+# A node that has just failed is used again only if a new dial takes longer than this.
 _DIAL_WAIT_SECONDS = 0.1
 _MAINTENANCE_INTERVAL_SECONDS = 1.0
 _IDLE_SECONDS = 120.0
@@ -61,11 +68,13 @@ class Router:
         self.nodes = {address: Node(address, self) for address in addresses}
         self.endpoints = dict.fromkeys(self.nodes.values())
         self.endpoints_only = endpoints_only
+        self.budget, self.isolation = Budget(), Isolation()
         self.lookup_error: Error | None = None
         self.tasks: set[asyncio.Task[None]] = set()
         self._lookups, self._subscriptions = _QuerySeries(), _QuerySeries()
         self._last_dial_time = -math.inf
         self._maintenance: asyncio.Task[None] | None = None
+        self._relay_search: asyncio.Task[None] | None = None
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Runs coroutine until the client closes, at the longest."""
@@ -76,6 +85,21 @@ class Router:
             task.cancel()
         return task
 
+    def list_connections(self) -> list[Node]:
+        return [*self.nodes.values(), *(node.bypass for node in self.nodes.values() if node.bypass)]
+
+    def end_silence(self, sender: Node, now: float) -> None:
+        """Precedes a response. If several nodes have been silent, an isolation explains that."""
+        if self.isolation.is_active(now):
+            others = [node for node in self.nodes.values() if node is not sender]
+            if sender.failure_time != math.inf or sum(node.failure_time != math.inf for node in others) > 1:
+                self.isolation.start_turns([] if self.endpoints_only else others, now)
+                sender.mark_busy(now)
+                for node in others:
+                    node.record_isolation_end(now)
+            self.engine.reviewer.schedule_review()
+        self.isolation.silence_time = math.inf
+
     def accept_cluster(self, cluster_id: int, predecessor_ids: Iterable[int]) -> bool:
         """Reports whether the client may use a node of cluster_id, which is 0 if the node does not know it yet."""
         if self.cluster_id in predecessor_ids and cluster_id not in (0, self.cluster_id):
@@ -83,7 +107,7 @@ class Router:
             has_reached_predecessor = bool(self.table.root_count)
             self.cluster_id, self.table = cluster_id, RouteTable()
             self.engine.handle_succession(error, has_reached_predecessor)
-            for node in self.nodes.values():
+            for node in self.list_connections():
                 node.disconnect()
         self.cluster_id = self.cluster_id or cluster_id
         return cluster_id in (0, self.cluster_id)
@@ -117,11 +141,14 @@ class Router:
             if not self.endpoints_only:
                 owner.check_health(now)
                 delay = _RELAY_DELAY_SECONDS if owner.name else _FIRST_RELAY_DELAY_SECONDS
-                if now - owner.failure_time < delay:
+                is_early = now - owner.failure_time < delay and owner.failure_time != self.isolation.end_time
+                if is_early or owner in self.isolation.waiting_nodes or self.isolation.is_active(now):
                     route.relay = None
                     return None
             if route.relay is None or not route.relay.is_responsive:
                 route.relay = self._select_node(route.members[1:], route.relay_failure_times, now)
+                if self.endpoints_only and (self._relay_search is None or self._relay_search.done()):
+                    self._start_relay_search(route, now)
         return route.relay if route.relay and route.relay.is_responsive else None
 
     def look_up_routes(self, hashes: list[int], now: float) -> None:
@@ -158,7 +185,35 @@ class Router:
         self._start_query(self._subscriptions, first.members[1:], build_request, now)
 
     def _get_node(self, address: str) -> Node:
-        return self.nodes.get(address) or self.nodes.setdefault(address, Node(address, self))
+        node = self.nodes.get(address) or self.nodes.setdefault(address, Node(address, self))
+        node.is_member = True
+        return node
+
+    def _start_relay_search(self, route: Route, now: float) -> None:
+        """An endpoint that reaches no owner can hold a call for seconds, and its neighbors can share its fault."""
+
+        async def probe_relay(node: Node) -> None:
+            if not node.is_responsive:
+                node.start_dial(time.monotonic())
+                await asyncio.wait([node.dial_task]) if node.dial_task else None
+            probe = Request(operation=protocol.OPERATION_PROBE, cluster_id=self.cluster_id, allow_forwarding=True)
+            probe.partition, probe.epoch = route.partition, route.epoch
+            response = await node.send_query(probe, _RELAY_PROBE_TIMEOUT_SECONDS)
+            if response is None or response.status != protocol.STATUS_OK:
+                route.record_relay_failure(node, time.monotonic())
+            elif not route.relay or route.relay.outcome_time < now:
+                route.relay, node.outcome_time = node, time.monotonic()
+
+        async def probe_relays() -> None:
+            for node in untried:
+                if route.is_current and route.seen_time < now and not (route.relay and route.relay.outcome_time > now):
+                    self.start_task(probe_relay(node))
+                    await asyncio.sleep(_DIAL_INTERVAL_SECONDS)
+
+        oldest_time = max(now - _AVOIDANCE_SECONDS, route.seen_time)
+        untried = [node for node in self.endpoints if route.relay_failure_times.get(node, -math.inf) <= oldest_time]
+        if untried and len(self.endpoints) - len(untried) >= _MAX_FAILED_RELAY_COUNT:
+            self._relay_search = self.start_task(probe_relays())
 
     def _select_node(self, preferred: list[Node], failure_times: dict[Node, float], now: float) -> Node | None:
         """Returns the best responsive node, and dials another if each has failed recently at the caller's job."""
@@ -171,9 +226,14 @@ class Router:
 
         responsive = [node for node in candidates if node.is_responsive]
         best = min(responsive, key=rank_node, default=None)
+        if best and now < self.budget.congestion_end and len(responsive) > 1:
+            return best  # The load explains its failure, and a handshake would add to that.
         if best is None or rank_node(best)[0] > oldest_failure_time:
             self._dial_next_node(candidates if len(responsive) < _MAX_SEARCHED_NODE_COUNT else [*self.endpoints], now)
-            if any(node.dial_task and now - node.dial_time < _DIAL_WAIT_SECONDS for node in candidates):
+            has_just_failed = best is None or now - rank_node(best)[0] < _REDIAL_SECONDS
+            if has_just_failed and any(
+                node.dial_task and now - node.dial_time < _DIAL_WAIT_SECONDS for node in candidates
+            ):
                 return None
         return best
 
@@ -181,23 +241,33 @@ class Router:
         """Staggers the dials, so that a silent node delays the search little, and a fleet does not dial all nodes."""
         if self._maintenance is None or self._maintenance.done():
             self._maintenance = self.start_task(self._maintain_connections())
-        dial_count, dialable = 0, []
+        dial_count, dialable, is_isolated = 0, [], self.isolation.is_active(now)
         for node in candidates:
             dial_count += node.dial_task is not None
             if node.connection and not node.is_responsive:
                 node.check_health(now)
             # Behind a load balancer, a new connection can lead to a node that reaches the owners.
             is_useless = node in self.endpoints and now - max(node.outcome_time, node.dial_time) > _REDIAL_SECONDS
-            if node.can_dial(now) and (node.connection is None or (node.is_responsive and is_useless)):
+            is_useless &= self.endpoints_only or not node.is_member
+            # TCP backs off for longer than an outage lasts, so only a new connection finds its end in time.
+            is_silent = is_isolated and now - node.failure_time > _REDIAL_SECONDS
+            if node.can_dial(now) and (node.connection is None or is_silent or (node.is_responsive and is_useless)):
                 dialable.append(node)
-        if dialable and now - self._last_dial_time >= _DIAL_INTERVAL_SECONDS * (min(dial_count, 3) or 1 / 16):
+        interval = _DIAL_INTERVAL_SECONDS * (min(dial_count, 3) or 1 / 16)
+        if is_isolated:
+            interval = _ISOLATED_HANDSHAKE_SECONDS if dial_count else _ISOLATED_DIAL_INTERVAL_SECONDS
+        if dialable and now - self._last_dial_time >= interval:
             self._last_dial_time = now
             min(dialable, key=lambda node: (node.connection is not None, node.dial_time)).start_dial(now)
 
     def _start_query(
         self, series: _QuerySeries, preferred: list[Node], build_request: Callable[[], Request], now: float
     ) -> None:
-        if not series.is_running and (node := self._select_node(preferred, series.failure_times, now)):
+        if series.is_running or not (node := self._select_node(preferred, series.failure_times, now)):
+            return
+        if not self.isolation.admit_trial(node, now):
+            return
+        if (series is self._lookups and series.failure_count == 0) or self.budget.admit_query(Query.ROUTES, now):
             series.task = self.start_task(self._run_query(series, node, build_request()))
 
     async def _run_query(self, series: _QuerySeries, node: Node, request: Request) -> None:
@@ -213,6 +283,7 @@ class Router:
             if response is None or response.status != protocol.STATUS_OK or not request.wait_ms:
                 series.failure_times[node] = now
             if response is None:
+                series.failure_count += 1
                 return
             self.lookup_error = node.last_error or UnavailableError(describe_response(node.address, response))
             if response.status == protocol.STATUS_PERMISSION_DENIED:
@@ -228,7 +299,7 @@ class Router:
         while True:
             await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
             now, tls_context = time.monotonic(), self.tls.get_context() if self.tls else None
-            for node in self.nodes.values():
+            for node in self.list_connections():
                 if node.connection and not node.attempts and now - node.heard_time > _IDLE_SECONDS:
                     node.disconnect()
                 elif node.connection and node.connection.tls_context is not tls_context:
@@ -238,5 +309,5 @@ class Router:
                 self.nodes = {
                     address: node
                     for address, node in self.nodes.items()
-                    if node in used or node.connection or node.dial_task
+                    if node in used or node.connection or node.dial_task or (node.bypass and node.bypass.connection)
                 }

@@ -10,7 +10,6 @@ if TYPE_CHECKING:
     from .node import Node
 
 _OPENING_BRACE = ord("{")
-_RETRIES_PER_SECOND = 10
 # A split is forgotten if its children have had no outcome for this long, and the nodes still name the parent.
 _LOST_SPLIT_SECONDS = 3.0
 
@@ -50,26 +49,13 @@ class Route:
         self.relay: Node | None = None
         self.relay_failure_times: dict[Node, float] = {}
         self.relay_search_time = -math.inf
-        self._retry_count = 0.0
-        self._refill_time = -math.inf
-
-    def take_retry(self, now: float) -> bool:
-        """Each partition has its own budget of retries, so that an unavailable one delays no other."""
-        if self._retry_count < _RETRIES_PER_SECOND:
-            refill = (now - self._refill_time) * _RETRIES_PER_SECOND
-            self._retry_count = min(self._retry_count + refill, _RETRIES_PER_SECOND)
-        self._refill_time = now
-        if self._retry_count < 1:
-            return False
-        self._retry_count -= 1
-        return True
-
-    def record_retry_success(self) -> None:
-        """Admits several further retries, so that all waiting calls follow within a few round trips."""
-        self._retry_count = min(self._retry_count + 4, 1024)
+        # These belong to Budget: the retries that need no token, and the last one's position among all retries.
+        self.retry_credit_count = self.retry_number = 0
 
     def record_relay_failure(self, relay: "Node", now: float) -> None:
-        self.relay, self.relay_failure_times[relay] = None, now
+        self.relay_failure_times[relay.primary] = now
+        if self.relay is relay.primary:
+            self.relay = None
 
 
 class RouteTable:

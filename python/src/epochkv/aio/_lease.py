@@ -189,20 +189,26 @@ class Lease:
                 self._renewal_time = self._round_time(now + self.ttl / RENEWALS_PER_TTL)
                 request = self._build_request(protocol.OPERATION_LEASE_RENEW)
                 self._renewal = self._caller.engine.start_renewal(request, remaining)
-                self._renewal.future.add_done_callback(functools.partial(self._handle_renewal, send_time))
+                self._renewal.future.add_done_callback(
+                    functools.partial(self._handle_renewal, self._renewal, send_time)
+                )
             check_time = send_time[0] + remaining * _DEADLINE_TIMER_FRACTION
             self._caller.handles.set_timer(
                 self, self._renewal_time if now < self._renewal_time < check_time else check_time
             )
 
-    def _handle_renewal(self, send_time: Instant, future: asyncio.Future[Response]) -> None:
+    def _handle_renewal(self, call: Call, send_time: Instant, future: asyncio.Future[Response]) -> None:
         self._renewal = None
         if error := future.exception():
             logger.debug("the renewal of lease %r failed: %s", self.key, error)
             delay = min(self.ttl / _GRID_INTERVALS_PER_TTL, _MAX_RETRY_DELAY_SECONDS)
             self._renewal_time = read_boot_time() + delay * random.uniform(0.5, 1)
         elif (response := future.result()).status == protocol.STATUS_OK:
-            self._extend(send_time, response)
+            self._extend(call.restart_instant or send_time, response)
+            if call.restart_instant or call.earlier_attempts or read_boot_time() > self._renewal_time:
+                # The fleet's renewals have waited for the same event, so each client takes its own phase again.
+                delay = self.ttl / RENEWALS_PER_TTL * (0.5 + self._caller.handles.phase)
+                self._renewal_time = self._round_time(self._send_time[0] + delay)
         elif response.status in (protocol.STATUS_LEASE_LOST, protocol.STATUS_NOT_FOUND):
             self._end("it has expired or been revoked")
         if self._timer_time != self._renewal_time:

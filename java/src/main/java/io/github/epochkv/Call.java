@@ -1,5 +1,6 @@
 package io.github.epochkv;
 
+import java.util.List;
 import java.util.function.Consumer;
 
 /** One operation, through all its attempts. Only the event loop uses it. */
@@ -17,7 +18,7 @@ final class Call {
     /** A lease's TTL has started no earlier than this. */
     long firstAttemptAt;
 
-    /** It is true once an attempt may have applied, or may still apply. */
+    /** It is true once an attempt may have applied, or may still apply, unless the request is a plain renewal. */
     boolean isInDoubt;
     boolean hasExpiredOutcome;
     int attemptCount;
@@ -28,7 +29,13 @@ final class Call {
     Link link;
     /** The time at which the response to the current attempt is due. */
     long dueAt;
-    EventLoop.Timer retryTimer;
+    /** The time at which a slow link would have sent the current attempt. */
+    long uploadEndsAt;
+    /** The call IDs of the earlier attempts that have no answer. */
+    List<Long> supersededIds = List.of();
+    /** The end of the backoff after a rejection. */
+    long retryAt;
+    boolean hasPaidRetry;
 
     /** The Throttle that holds the call back, or null. The remaining fields belong to that class too. */
     Throttle holder;

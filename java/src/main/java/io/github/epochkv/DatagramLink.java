@@ -3,6 +3,7 @@ package io.github.epochkv;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.PortUnreachableException;
+import java.net.SocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
@@ -34,6 +35,8 @@ final class DatagramLink extends Link {
     private static final long MIN_JOIN_INTERVAL = 100 * Clock.MILLISECOND;
     private static final long MAX_JOIN_INTERVAL = 800 * Clock.MILLISECOND;
     private static final long JOIN_TIMEOUT = 3 * Clock.SECOND;
+    /** From this join on, the socket takes answers from any address. A node with several can answer from another one. */
+    private static final int FIRST_UNCONNECTED_JOIN = 2;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** The last times at which the node has left the client to TCP, and has sent a response above a packet's size. */
@@ -47,7 +50,9 @@ final class DatagramLink extends Link {
     /** The frames and the last sequence number of each lane. */
     private final Encoder[] lanes = {new Encoder(0), new Encoder(0)};
     private final int[] sentSequences = new int[lanes.length];
+    /** It is connected if possible, because only then does it report a closed port. */
     private DatagramChannel socket;
+    private InetSocketAddress target;
     private Tickets.Ticket ticket;
     private byte[] nonce;
     private int joinCount;
@@ -93,8 +98,13 @@ final class DatagramLink extends Link {
         pool.tickets.recordJoin();
         loop.workers.io.execute(() -> {
             try {
-                InetSocketAddress target = resolveAddress();
-                loop.execute(() -> openSocket(joinNonce, target));
+                InetSocketAddress resolved = resolveAddress();
+                loop.execute(() -> {
+                    if (nonce == joinNonce) {
+                        target = resolved;
+                        sendJoin();
+                    }
+                });
             } catch (IOException | IllegalArgumentException e) {
                 loop.execute(() -> {
                     if (nonce == joinNonce) {
@@ -125,17 +135,14 @@ final class DatagramLink extends Link {
         Arrays.stream(lanes).forEach(lane -> lane.discard(lane.getSize()));
     }
 
-    private void openSocket(byte[] joinNonce, InetSocketAddress target) {
-        try {
-            if (nonce == joinNonce) {
-                socket = DatagramChannel.open();
-                socket.setOption(StandardSocketOptions.SO_RCVBUF, RECEIVE_BUFFER_BYTES).connect(target);
-                loop.register(socket, this::readPackets);
-                sendJoin();
-            }
-        } catch (IOException e) {
-            failWith(e);
+    private void replaceSocket(boolean isConnected) throws IOException {
+        closeChannel(socket);
+        socket = DatagramChannel.open();
+        socket.setOption(StandardSocketOptions.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
+        if (isConnected) {
+            socket.connect(target);
         }
+        loop.register(socket, this::readPackets);
     }
 
     private void sendJoin() {
@@ -143,10 +150,17 @@ final class DatagramLink extends Link {
             fail(ErrorCode.UNAVAILABLE, "no answer to " + joinCount + " joins over UDP");
             return;
         }
-        joinTimer.set(loop.now + Clock.computeBackoff(2 * MIN_JOIN_INTERVAL, MAX_JOIN_INTERVAL, joinCount++));
+        joinTimer.set(loop.now + Clock.computeBackoff(2 * MIN_JOIN_INTERVAL, MAX_JOIN_INTERVAL, joinCount));
+        if (joinCount > 0 && !pool.budget.admitQuery(Budget.Query.PING)) {
+            return;
+        }
         ByteBuffer join = ByteBuffer.allocate(PACKET_BYTES).put(JOIN).put(JOIN_LANE).putShort((short) ticket.sealed().length);
         try {
-            socket.write(join.put(nonce).put(ticket.sealed()).clear());
+            if (joinCount == 0 || joinCount == FIRST_UNCONNECTED_JOIN) {
+                replaceSocket(joinCount == 0);
+            }
+            joinCount++;
+            socket.send(join.put(nonce).put(ticket.sealed()).clear(), target);
         } catch (IOException e) {
             failWith(e);
         }
@@ -170,7 +184,7 @@ final class DatagramLink extends Link {
     private void sendPacket(byte kind, int lane, ByteBuffer payload) {
         try {
             cipher.seal(unsent.clear().put(kind).put((byte) lane).putShort((short) 0).putLong(sessionId).putInt(++sentSequences[lane]), payload);
-            socket.write(unsent.flip());
+            socket.send(unsent.flip(), target);
         } catch (IOException | GeneralSecurityException e) {
             failWith(e);
         }
@@ -178,9 +192,12 @@ final class DatagramLink extends Link {
 
     private void readPackets() {
         try {
-            for (int count = 0; count < MAX_PACKETS_PER_TURN && socket != null && socket.read(received.clear()) > 0; count++) {
-                if (received.flip().limit() >= SessionCipher.HEADER_BYTES) {
-                    handlePacket(received.get(0));
+            for (int count = 0; count < MAX_PACKETS_PER_TURN && socket != null; count++) {
+                SocketAddress source = socket.receive(received.clear());
+                if (source == null) {
+                    return;
+                } else if (received.flip().limit() >= SessionCipher.HEADER_BYTES) {
+                    handlePacket(received.get(0), source);
                 }
             }
         } catch (IOException | GeneralSecurityException e) {
@@ -188,14 +205,14 @@ final class DatagramLink extends Link {
         }
     }
 
-    private void handlePacket(byte kind) throws IOException, GeneralSecurityException {
+    private void handlePacket(byte kind, SocketAddress source) throws IOException, GeneralSecurityException {
         boolean isOfSession = cipher != null && received.getLong(SESSION_OFFSET) == sessionId;
         if (isOfSession && (kind == RESPONSES || kind == CONTINUATION)) {
             handleResponses(kind == CONTINUATION, cipher.open(received, SessionCipher.HEADER_BYTES));
         } else if (isOfSession && kind == RESET) {
             fail(ErrorCode.UNAVAILABLE, "the node has reset the session");
         } else if (cipher == null && kind == ACCEPT && hasNonceAt(SessionCipher.HEADER_BYTES)) {
-            handleAccept();
+            handleAccept(source);
         } else if (cipher == null && kind == REFUSAL && hasNonceAt(SESSION_OFFSET)) {
             byte reason = received.get(1);
             refusedAt = reason == REFUSAL_LIMIT ? loop.now : refusedAt;
@@ -210,12 +227,15 @@ final class DatagramLink extends Link {
         return received.limit() >= offset + NONCE_BYTES && received.slice(offset, NONCE_BYTES).equals(ByteBuffer.wrap(nonce));
     }
 
-    private void handleAccept() throws IOException, GeneralSecurityException {
+    private void handleAccept(SocketAddress source) throws IOException, GeneralSecurityException {
         int clearBytes = SessionCipher.HEADER_BYTES + 2 * NONCE_BYTES;
         byte[] nonces = Arrays.copyOfRange(received.array(), SessionCipher.HEADER_BYTES, clearBytes);
         SessionCipher offered = new SessionCipher(ticket.secret(), PACKET_BYTES, nonces);
         byte[] greeting = offered.open(received, clearBytes);
         if (greeting != null) {
+            if (!socket.isConnected() && source.equals(target)) {
+                socket.connect(target);
+            }
             cipher = offered;
             sessionId = received.getLong(SESSION_OFFSET);
             Arrays.fill(sentSequences, 0);

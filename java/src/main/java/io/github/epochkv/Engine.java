@@ -1,6 +1,7 @@
 package io.github.epochkv;
 
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 /** Sends calls to their owners, and retries them by "Retries" in docs/internals/protocol.md. Only the event loop uses it. */
 final class Engine implements Pool.Listener {
     private static final long SCAN_INTERVAL = 20 * Clock.MILLISECOND;
+    private static final long ISOLATED_SCAN_INTERVAL = 250 * Clock.MILLISECOND;
     /** A scan of all calls is followed by a pause of this many times its duration, so that a backlog leaves time for responses. */
     private static final long SCAN_PAUSE_FACTOR = 8;
     /** It bounds that pause after a scan that a garbage collection has interrupted. */
@@ -19,6 +21,10 @@ final class Engine implements Pool.Listener {
     private static final long MIN_BACKOFF = 4 * Clock.MILLISECOND;
     private static final long MAX_BACKOFF = 512 * Clock.MILLISECOND;
     private static final long MAX_SEEN_VERSION_AGE = 7 * Clock.SECOND;
+    /** A later attempt of a plain renewal takes a new request ID, so that its success gives the lease a whole TTL. */
+    private static final long RENEWAL_RESTART_DELAY = Clock.SECOND;
+    /** A renewal or a packet is resent after a third of its remaining time, and at least this, whatever its node reports. */
+    private static final long MIN_RESEND_DELAY = 3 * Clock.SECOND;
     private static final long PROBE_TIMEOUT = 8 * Clock.SECOND;
     private static final long STALL_DELAY = 1250 * Clock.MILLISECOND;
     /** A partition whose ancestor still serves after this long was lost with a split. */
@@ -33,12 +39,18 @@ final class Engine implements Pool.Listener {
     private final Router router;
     private final Set<Call> calls = new LinkedHashSet<>();
     private final Map<Long, Call> attempts = new HashMap<>();
+    private final Map<Long, SupersededAttempt> supersededAttempts = new HashMap<>();
     private final EventLoop.Timer scanTimer;
     private final Consumer<Call> heldCallSender = call -> dispatch(call, true);
+    private final Consumer<Call> retrySender = call -> dispatch(call, false);
     private final long clientId = new SecureRandom().nextLong() | 1;
     private long lastSequence;
     private long scanPauseEnd;
     private EpochKvException closeError;
+
+    /** An unanswered attempt that another has replaced. Its success still ends the call. */
+    private record SupersededAttempt(Call call, Link link, Route route, long firstAttemptAt) {
+    }
 
     Engine(Clock clock, List<String> endpoints, long clusterId, Credentials credentials, boolean usesDatagrams) {
         loop = new EventLoop(clock);
@@ -104,6 +116,19 @@ final class Engine implements Pool.Listener {
         scheduleScan(loop.now);
     }
 
+    /** The packets of earlier attempts are lost. TCP repeats its own. */
+    @Override
+    public void handleIsolationEnd() {
+        for (Call call : calls) {
+            if (call.state == Call.State.IN_FLIGHT && call.link instanceof DatagramLink && loop.now - call.dueAt >= Link.OVERDUE_DELAY) {
+                leaveState(call);
+            }
+            if (call.route != null && (call.state == Call.State.WAITING || call.state == Call.State.IN_FLIGHT && !call.link.isUsable())) {
+                pool.isolation.addCall(call.route.getOwner(), call.deadline);
+            }
+        }
+    }
+
     @Override
     public void handleSuccession(EpochKvException cause) {
         router.forgetRoutes();
@@ -129,6 +154,7 @@ final class Engine implements Pool.Listener {
         }
         router.handleResponse(link, response, !isAnswer);
         if (!isAnswer) {
+            handleSupersededAnswer(link, response);
             return;
         }
         endAttempt(call, response.status == Status.IN_DOUBT || response.needsConnection);
@@ -149,6 +175,18 @@ final class Engine implements Pool.Listener {
         throttle.releaseCalls(heldCallSender);
     }
 
+    /** A failure covers only its own attempt, so it is ignored. */
+    private void handleSupersededAnswer(Link link, Response response) {
+        SupersededAttempt attempt = supersededAttempts.get(response.callId);
+        if (attempt != null && attempt.link == link && response.status == Status.OK) {
+            Call call = attempt.call;
+            leaveState(call);
+            call.route = attempt.route;
+            call.firstAttemptAt = attempt.firstAttemptAt;
+            handleOutcome(call, response);
+        }
+    }
+
     private void abandonCluster(EpochKvException cause) {
         leases.endAll(cause);
         List.copyOf(calls).forEach(call -> cancel(call, cause));
@@ -166,7 +204,7 @@ final class Engine implements Pool.Listener {
             fail(call, ErrorCode.WRONG_CLUSTER, String.format("the client uses cluster %016x, expected %016x", pool.clusterId, request.clusterId));
         } else if (call.attemptCount == 0 && !call.skipsBarriers && barriers.isBlocked(request)) {
             call.lastError = "an earlier write to the key is still unresolved";
-        } else if (findRoute(call) && findLink(call)) {
+        } else if (findRoute(call) && !pool.isolation.isWaiting(call) && findLink(call)) {
             if (needsProbe(call)) {
                 fetchSeenVersion(call.route);
             } else if (!isAdmitted && call.route.getOwner().throttle.hold(call)) {
@@ -240,8 +278,10 @@ final class Engine implements Pool.Listener {
         }
     }
 
+    /** A plain renewal starts again if its seen version is too old. */
     private boolean needsProbe(Call call) {
-        return call.request.isWrite && !call.isInDoubt && loop.now - call.route.seenAt >= MAX_SEEN_VERSION_AGE;
+        return call.request.isWrite && !call.request.isPlainRenewal && !call.isInDoubt
+                && loop.now - call.route.seenAt >= MAX_SEEN_VERSION_AGE;
     }
 
     private void fetchSeenVersion(Route route) {
@@ -264,16 +304,18 @@ final class Engine implements Pool.Listener {
     private void sendAttempt(Call call) {
         Request request = call.request;
         Route route = call.route;
+        boolean isFirst = call.attemptCount == 0 || request.isPlainRenewal && loop.now - call.firstAttemptAt >= RENEWAL_RESTART_DELAY;
         // All attempts with one request ID have one seen version, and a write in doubt keeps both.
-        if (request.isWrite && !call.isInDoubt && (call.attemptCount == 0 || request.seenVersion != route.seenVersion)) {
+        if (request.isWrite && !call.isInDoubt && (isFirst || !request.isPlainRenewal && request.seenVersion != route.seenVersion)) {
             request.clientId = clientId;
             request.sequence = ++lastSequence;
             request.seenVersion = route.seenVersion;
         }
-        if (call.attemptCount == 0) {
+        if (isFirst) {
             call.firstAttemptAt = loop.now;
         }
-        request.isRetry = call.attemptCount++ > 0 || call.isInDoubt;
+        call.attemptCount++;
+        request.isRetry = !isFirst || call.isInDoubt;
         request.partition = route.partition;
         request.epoch = route.epoch;
         request.allowsForwarding = call.link.peer != route.getOwner();
@@ -282,6 +324,7 @@ final class Engine implements Pool.Listener {
         call.link.send(request);
         call.state = Call.State.IN_FLIGHT;
         call.dueAt = loop.now + request.waitMillis * Clock.MILLISECOND;
+        call.uploadEndsAt = call.link.recordUpload(request.arguments.getSize());
         call.lastError = null;
         attempts.put(request.callId, call);
         call.link.attemptCount += request.waitMillis == 0 ? 1 : 0;
@@ -295,6 +338,11 @@ final class Engine implements Pool.Listener {
         if (request.operation != Operation.WATCH) {
             route.seenVersion = Math.max(route.seenVersion, response.commitVersion);
             route.seenAt = loop.now;
+        }
+        pool.isolation.recordOutcome(route.getOwner());
+        pool.budget.recordOutcome(call, calls.size());
+        if (call.hasPaidRetry) {
+            wakeCalls();
         }
         response.entry.key = request.findDescribedKey(response);
         leases.observeOutcome(request, response);
@@ -317,7 +365,11 @@ final class Engine implements Pool.Listener {
                     call.route.seenVersion = response.commitVersion;
                     call.route.seenAt = loop.now;
                     call.attemptCount = 0;
-                    backOff(call, 0);
+                    if (call.failureCount++ == 0) {
+                        dispatch(call, false); // The attempt has served as a probe.
+                    } else {
+                        backOff(call, 0);
+                    }
                 }
             }
             default -> {
@@ -351,8 +403,8 @@ final class Engine implements Pool.Listener {
 
     private void backOff(Call call, long minDelay) {
         call.state = Call.State.BACKING_OFF;
-        call.retryTimer = loop.createTimer(() -> dispatch(call, false));
-        call.retryTimer.set(loop.now + Math.max(Clock.computeBackoff(MIN_BACKOFF, MAX_BACKOFF, call.failureCount++), minDelay));
+        call.retryAt = loop.now + Math.max(Clock.computeBackoff(MIN_BACKOFF, MAX_BACKOFF, call.failureCount++), minDelay);
+        scheduleScan(call.retryAt);
     }
 
     /** Holds back the calls on the keys of write until it has applied or never can. An expired outcome also means that. */
@@ -375,22 +427,25 @@ final class Engine implements Pool.Listener {
         long startTime = loop.clock.getTime();
         scanPauseEnd = startTime + 1; // A change during this scan must not start another in the same turn.
         List<Call> scanned = List.copyOf(calls);
+        long nextScanAt = loop.now + (pool.isolation.isActive() ? ISOLATED_SCAN_INTERVAL : SCAN_INTERVAL);
         for (Call call : scanned) {
+            nextScanAt = Math.min(nextScanAt, call.deadline);
             if (call.state != Call.State.ENDED && loop.now >= call.deadline) {
                 failByTimeout(call);
             } else if (canProceed(call)) {
                 dispatch(call, false);
-            } else if (call.state == Call.State.IN_FLIGHT) {
+            } else if (call.state == Call.State.IN_FLIGHT && !pool.isolation.isWaiting(call)) {
                 checkAttempt(call);
-            } else if (call.state == Call.State.BACKING_OFF && (call.route.isRedirecting || loop.now - call.startedAt > STALL_DELAY)) {
-                router.reportStalled(call.route);
+            } else if (call.state == Call.State.BACKING_OFF) {
+                checkBackoff(call);
             }
         }
+        pool.budget.releaseRetries(retrySender);
         List.copyOf(pool.listPeers()).forEach(peer -> peer.throttle.releaseCalls(heldCallSender));
         long endTime = loop.clock.getTime();
         scanPauseEnd = endTime + 1 + Math.min(SCAN_PAUSE_FACTOR * (endTime - startTime), MAX_SCAN_PAUSE_PER_CALL * scanned.size());
         if (!calls.isEmpty()) {
-            scanTimer.set(Math.max(scanPauseEnd, scanTimer.isSet() ? 0 : endTime + SCAN_INTERVAL));
+            scanTimer.set(Math.max(scanPauseEnd, scanTimer.isSet() ? 0 : nextScanAt));
         }
     }
 
@@ -403,6 +458,23 @@ final class Engine implements Pool.Listener {
             case IN_FLIGHT -> call.isOutdated() && (call.request.operation != Operation.WATCH || !call.link.isUsable());
             case ENDED -> false;
         };
+    }
+
+    /** Reports whether call is resent now, whatever its node reports. A renewal then needs no budget. */
+    private boolean isResendDue(Call call) {
+        long timeout = Math.max(MIN_RESEND_DELAY, Math.min(call.deadline - call.dueAt, Isolation.MAX_REMAINING_TIME) / 3);
+        return loop.now - call.dueAt >= timeout;
+    }
+
+    private void checkBackoff(Call call) {
+        if (call.route.isRedirecting || loop.now - call.startedAt > STALL_DELAY + call.route.getOwner().getBusyDelay()) {
+            router.reportStalled(call.route);
+        }
+        if (loop.now >= call.retryAt && call.request.hasPriority && isResendDue(call)) {
+            dispatch(call, false);
+        } else if (loop.now >= call.retryAt) {
+            pool.budget.requestRetry(call);
+        }
     }
 
     /** Pings the node of an overdue attempt, and resends the attempt once a later ping has shown that it is lost. */
@@ -418,12 +490,14 @@ final class Engine implements Pool.Listener {
             call.window.returnCredit(call);
             link.ping();
         }
-        if (!link.isUsable() || delay > Math.max(STALL_DELAY, 2 * link.requestDelay)) {
+        if (!link.isUsable() || delay > Math.max(STALL_DELAY + link.peer.getBusyDelay(), 2 * link.requestDelay)) {
             router.reportStalled(call.route);
         }
         long lossDelay = Math.max(Link.OVERDUE_DELAY << Math.min(call.attemptCount - 1, 2), Math.max(2 * link.requestDelay, queueTimeout));
-        if (link.confirmedAt >= call.dueAt + lossDelay || !link.isUsable() && hasOtherPath(call)) {
+        if (link.isUsable() ? call.request.hasPriority && isResendDue(call) : loop.now >= call.uploadEndsAt && hasOtherPath(call)) {
             dispatch(call, false);
+        } else if (link.isUsable() && (link.confirmedAt >= call.dueAt + lossDelay || link instanceof DatagramLink && isResendDue(call))) {
+            pool.budget.requestRetry(call);
         }
     }
 
@@ -449,25 +523,34 @@ final class Engine implements Pool.Listener {
         call.response = response;
         call.error = error;
         calls.remove(call);
+        call.supersededIds.forEach(supersededAttempts::remove);
         call.handler.accept(call);
     }
 
-    /** Makes call wait. An unanswered attempt leaves it in doubt, and a later response to that is ignored. */
+    /** Makes call wait. An unanswered attempt leaves it in doubt. */
     private void leaveState(Call call) {
         if (call.state == Call.State.IN_FLIGHT) {
             endAttempt(call, true);
-        } else if (call.state == Call.State.BACKING_OFF) {
-            call.retryTimer.set(Clock.NEVER);
+            recordSupersededAttempt(call);
         }
         call.state = Call.State.WAITING;
         call.holder = null;
+    }
+
+    /** A long poll is left out, because its cursor can advance. */
+    private void recordSupersededAttempt(Call call) {
+        if (call.request.waitMillis == 0 && call.request.operation != Operation.WATCH) {
+            call.supersededIds = call.supersededIds.isEmpty() ? new ArrayList<>() : call.supersededIds;
+            call.supersededIds.add(call.request.callId);
+            supersededAttempts.put(call.request.callId, new SupersededAttempt(call, call.link, call.route, call.firstAttemptAt));
+        }
     }
 
     private void endAttempt(Call call, boolean mayApply) {
         attempts.remove(call.request.callId);
         call.link.attemptCount -= call.request.waitMillis == 0 ? 1 : 0;
         call.window.returnCredit(call);
-        call.isInDoubt |= mayApply;
+        call.isInDoubt |= mayApply && !call.request.isPlainRenewal;
         call.state = Call.State.WAITING;
     }
 }

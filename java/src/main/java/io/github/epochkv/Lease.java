@@ -276,6 +276,7 @@ public final class Lease implements AutoCloseable {
         }
         timer.set(deadline);
         renewal = new Call(createRequest(Operation.LEASE_RENEW), deadline, this::handleRenewal);
+        renewal.skipsBarriers = true; // A write that could free the lease has ended this handle.
         engine.start(renewal);
     }
 
@@ -296,6 +297,8 @@ public final class Lease implements AutoCloseable {
             deadline = Math.max(deadline, call.firstAttemptAt + getValidity());
         }
         long period = options.ttl / RENEWALS_PER_TTL;
-        timer.set(renewal == null ? engine.leases.alignRenewal(deadline - getValidity() + period, period) : deadline);
+        // The fleet's delayed renewals have waited for the same event, so each client takes its own phase again.
+        long delay = engine.loop.now - call.startedAt > period / 4 ? period / 2 + engine.leases.getPhase(period) : period;
+        timer.set(renewal == null ? engine.leases.alignRenewal(deadline - getValidity() + delay, period) : deadline);
     }
 }

@@ -38,6 +38,11 @@ final class LeaseTable {
                 .toList().forEach(lease -> lease.end(cause));
     }
 
+    /** Returns the client's own random part of period. */
+    long getPhase(long period) {
+        return phase / period % period;
+    }
+
     /** Rounds latestTime down, by less than half of period, to a time at which other renewals can share a packet. */
     long alignRenewal(long latestTime, long period) {
         long interval = period / Math.max(2, Integer.highestOneBit(leasesByKey.size() / RENEWAL_GROUP_SIZE)) + 1;

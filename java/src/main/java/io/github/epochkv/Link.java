@@ -22,8 +22,13 @@ abstract class Link {
     private static final long MAX_ROUND_TRIP = 500 * Clock.MILLISECOND;
     private static final long REQUEST_DELAY_LIFETIME = 3 * Clock.SECOND;
     private static final long REPLACEMENT_DELAY = 7 * Clock.SECOND;
+    private static final long MAX_REPLACEMENT_DELAY = 15 * Clock.SECOND;
     private static final long MIN_REDIAL_DELAY = 20 * Clock.MILLISECOND;
     private static final long MAX_REDIAL_DELAY = Clock.SECOND;
+    /** A ping waits behind a large request, whose progress the JDK does not show. A slow link needs this long for each byte. */
+    private static final long UPLOAD_TIME_PER_BYTE = Clock.SECOND / (80 << 10);
+    private static final int MIN_UPLOAD_BYTES = 16 << 10;
+    private static final long MAX_UPLOAD_TIME = 13 * Clock.SECOND;
 
     final Pool pool;
     final EventLoop loop;
@@ -47,6 +52,7 @@ abstract class Link {
     private long pingCallId;
     private long pingedAt;
     private long suspectedAt;
+    private long uploadEndsAt;
     private long redialAt;
     private int failureCount;
     private volatile int addressIndex;
@@ -91,11 +97,11 @@ abstract class Link {
 
     /** Returns the time after which a response is overdue. */
     final long getTimeout() {
-        return OVERDUE_DELAY + 2 * roundTrip + requestDelay;
+        return OVERDUE_DELAY + 2 * roundTrip + Math.max(requestDelay, peer.getBusyDelay());
     }
 
     final void open() {
-        if (canOpen()) {
+        if (canOpen() && (failureCount == 0 || pool.budget.admitQuery(Budget.Query.DIAL))) {
             state = State.OPENING;
             openedAt = loop.now;
             foreignClusterId = 0;
@@ -112,9 +118,32 @@ abstract class Link {
 
     /** Tests whether the node responds, unless that has just been done. A busy node is pinged less often. */
     final void ping() {
-        if (isUsable() && !silenceTimer.isSet() && loop.now >= pingedAt + MIN_PING_INTERVAL + Math.min(requestDelay, Clock.SECOND)) {
-            sendPing(PING_TIMEOUT + 2 * roundTrip + (peer.throttle.isLimited() ? Clock.SECOND : 0));
+        long interval = MIN_PING_INTERVAL + Math.min(requestDelay, Clock.SECOND) + peer.getBusyDelay();
+        if (isUsable() && !silenceTimer.isSet() && loop.now >= pingedAt + interval
+                && (!pool.budget.isCongested() || pool.budget.admitQuery(Budget.Query.PING))) {
+            sendPing(PING_TIMEOUT + 2 * roundTrip + peer.getBusyDelay());
         }
+    }
+
+    final void restartSuspicion() {
+        suspectedAt = loop.now;
+    }
+
+    /** Discards the evidence against the node, that of an unanswered ping too. */
+    final void clearSuspicion() {
+        if (state == State.SUSPECTED || isUsable()) {
+            becomeResponsive();
+        }
+    }
+
+    /** Follows the sending of a request with byteCount. Returns the time until which its size can explain silence, or 0. */
+    final long recordUpload(int byteCount) {
+        if (byteCount < MIN_UPLOAD_BYTES) {
+            return 0;
+        }
+        long startTime = attemptCount == 0 ? loop.now : Math.max(uploadEndsAt, loop.now);
+        uploadEndsAt = Math.min(startTime + byteCount * UPLOAD_TIME_PER_BYTE, loop.now + MAX_UPLOAD_TIME);
+        return uploadEndsAt;
     }
 
     final void recordRoundTrip(long sample) {
@@ -129,6 +158,8 @@ abstract class Link {
 
     /** Follows the arrival of any bytes from the node. */
     final void markHeard() {
+        pool.isolation.recordResponse(this, !isUsable() || heardAt < pingedAt);
+        pool.budget.recordResponse();
         heardAt = loop.now;
         if (state == State.SUSPECTED) {
             becomeResponsive();
@@ -136,6 +167,9 @@ abstract class Link {
     }
 
     final void receive(Response response) throws ProtocolException {
+        if (response.window != 0 || response.hasWindows || response.getPause() != 0) {
+            peer.markBusy();
+        }
         if (response.callId == 0 && response.status != Status.OK) {
             fail(response.status == Status.PERMISSION_DENIED ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE, response.describeStatus());
         } else if (response.callId == 0 && response.greeting != null) {
@@ -156,6 +190,9 @@ abstract class Link {
         if (!isClosed()) {
             redialAt = loop.now + Clock.computeBackoff(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY, failureCount++);
             addressIndex++;
+            if (attemptCount > 0 || failureCount <= 2 && pool.hasReachedCluster) {
+                pool.isolation.recordFailure();
+            }
             peer.recordFailure(this, new EpochKvException(code, peer.address + ": " + message));
             close();
         }
@@ -177,7 +214,8 @@ abstract class Link {
 
     /** Blocks, and returns one of the addresses that the host name stands for. Each failure moves on to the next. */
     final InetSocketAddress resolveAddress() throws UnknownHostException {
-        InetAddress[] candidates = InetAddress.getAllByName(getHost());
+        boolean hasFailed = addressIndex != 0 || peer.lastError != null;
+        InetAddress[] candidates = hasFailed ? HostNames.resolveAgain(getHost()) : InetAddress.getAllByName(getHost());
         int port = Integer.parseInt(peer.address.substring(peer.address.lastIndexOf(':') + 1));
         return new InetSocketAddress(candidates[Math.floorMod(addressIndex, candidates.length)], port);
     }
@@ -252,11 +290,16 @@ abstract class Link {
         if (isUsable() && heardAt <= pingedAt) {
             state = State.SUSPECTED;
             suspectedAt = loop.now;
+            pool.isolation.recordFailure();
             peer.recordFailure(this, new EpochKvException(ErrorCode.UNAVAILABLE, peer.address + ": no answer to a ping"));
         }
         long silence = loop.now - suspectedAt;
-        if (state == State.SUSPECTED && silence >= REPLACEMENT_DELAY) {
+        // A session outlasts an isolation, and an upload that delays the ping may still be in progress.
+        boolean isExplained = this instanceof DatagramLink ? pool.isolation.isActive() : attemptCount > 0 && loop.now < uploadEndsAt;
+        if (state == State.SUSPECTED && silence >= (isExplained ? MAX_REPLACEMENT_DELAY : REPLACEMENT_DELAY)) {
             fail(ErrorCode.UNAVAILABLE, "no answer for " + silence / Clock.MILLISECOND + " ms");
+        } else if (state == State.SUSPECTED && !pool.budget.admitQuery(Budget.Query.PING)) {
+            silenceTimer.set(loop.now + Clock.addJitter(2 * MAX_PING_INTERVAL));
         } else if (state == State.SUSPECTED) {
             sendPing(Clock.addJitter(Math.min(MIN_PING_INTERVAL + silence, MAX_PING_INTERVAL)));
         }

@@ -14,6 +14,9 @@ final class Peer {
     /** While a connection works, a failed join is repeated this rarely. */
     private static final long REJOIN_INTERVAL = 30 * Clock.SECOND;
     private static final long MAX_CONNECTION_IDLE_TIME = 30 * Clock.SECOND;
+    /** After a window, a pause or an isolation, delays are more likely from load, so pings and their timeouts come later. */
+    private static final long BUSY_DURATION = 10 * Clock.SECOND;
+    private static final long BUSY_DELAY = Clock.SECOND;
     /** A node ends a session after two minutes without a packet. */
     private static final long MAX_SESSION_IDLE_TIME = 100 * Clock.SECOND;
 
@@ -22,7 +25,7 @@ final class Peer {
     final DatagramLink datagrams;
     final Throttle throttle;
     /** The last failure since a link has become usable, or null. */
-    EpochKvException lastError;
+    volatile EpochKvException lastError;
     long failedAt;
     long failingSince;
     /** Until this time, other nodes are preferred for route queries. */
@@ -32,6 +35,10 @@ final class Peer {
 
     private final EventLoop loop;
     private final Tickets tickets;
+    private final Budget budget;
+    private long busyUntil;
+    /** The last end of an isolation by a packet. Earlier silence is no sign that UDP is blocked. */
+    private long packetsResumedAt;
     /** It is true if silence over UDP has caused the current dial. */
     private boolean isFallback;
     private long failedJoinAt;
@@ -40,6 +47,7 @@ final class Peer {
         this.address = address;
         loop = pool.loop;
         tickets = pool.tickets;
+        budget = pool.budget;
         throttle = new Throttle(loop);
         connection = new TcpLink(pool, this);
         datagrams = new DatagramLink(pool, this);
@@ -88,8 +96,29 @@ final class Peer {
         }
         if (!tickets.prefersDatagrams() || loop.now - datagrams.refusedAt < REFUSAL_MEMORY) {
             openConnection(0);
-        } else if (loop.now - startTime > fallbackDelay && connection.canOpen() && tickets.admitFallback()) {
+        } else if (loop.now - Math.max(startTime, Math.max(packetsResumedAt, datagrams.heardAt)) > fallbackDelay
+                && connection.canOpen() && tickets.admitFallback()) {
             openConnection(fallbackDelay / 4);
+        }
+    }
+
+    long getBusyDelay() {
+        return loop.now < busyUntil ? BUSY_DELAY : 0;
+    }
+
+    void markBusy() {
+        busyUntil = loop.now + BUSY_DURATION;
+        budget.congestedUntil = busyUntil;
+    }
+
+    /** The isolation explains the node's silence until now. A connection stays suspected, because TCP is still backing off. */
+    void recordIsolationEnd(boolean isEndedByPacket) {
+        markBusy();
+        failingSince = loop.now;
+        connection.restartSuspicion();
+        if (isEndedByPacket) {
+            packetsResumedAt = loop.now;
+            datagrams.clearSuspicion();
         }
     }
 

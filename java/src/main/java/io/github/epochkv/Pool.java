@@ -19,6 +19,8 @@ final class Pool {
     /** It is null without TLS. */
     final Credentials credentials;
     final Tickets tickets;
+    final Budget budget;
+    final Isolation isolation;
     final Map<String, Peer> peers = new LinkedHashMap<>();
     final List<Peer> endpoints;
     /** It is 0 until a node has answered, unless the program has set it. */
@@ -37,6 +39,8 @@ final class Pool {
         /** Follows any change that can let a waiting call proceed. */
         void wakeCalls();
 
+        void handleIsolationEnd();
+
         /** Follows the replacement of a cluster that the client has used. */
         void handleSuccession(EpochKvException cause);
     }
@@ -47,6 +51,8 @@ final class Pool {
         this.clusterId = clusterId;
         this.credentials = credentials;
         tickets = new Tickets(this, usesDatagrams);
+        budget = new Budget(loop);
+        isolation = new Isolation(this);
         endpoints = addresses.stream().map(this::getPeer).toList();
         checkTimer = loop.createTimer(this::checkLinks);
         checkTimer.set(loop.now + CHECK_INTERVAL);

@@ -58,6 +58,8 @@ final class Request {
     long addressedPartition;
     boolean isWrite;
     boolean hasPriority;
+    /** It is true if the request only restarts a TTL, so that neither a late attempt nor a repetition does harm. */
+    boolean isPlainRenewal;
     /** It is true if the response can be too large for packets. */
     boolean needsConnection;
     /** The sessions to which the request attaches keys. */
@@ -87,11 +89,13 @@ final class Request {
         routingHash = Keys.computeRoutingHash(encodedKey);
         isWrite = operation.isWrite();
         hasPriority = operation.hasPriority();
+        isPlainRenewal = operation == Operation.LEASE_RENEW || operation == Operation.LOCK_REFRESH;
         needsConnection = operation == Operation.LIST;
     }
 
     Request setValue(byte[] value) {
         arguments.putBytes(VALUE, value);
+        isPlainRenewal = false;
         hasPriority &= value.length <= MAX_RENEWAL_VALUE_BYTES;
         return this;
     }

@@ -26,6 +26,8 @@ final class Response {
     List<Long> failedTokenConditions = List.of();
     int failedOperationNumber;
     int window;
+    /** It is true if the answer to a ping has a window for any class. */
+    boolean hasWindows;
     long requestDelayMillis;
     long routeRevision;
     boolean needsConnection;
@@ -108,6 +110,11 @@ final class Response {
             case 29 -> routes = decodeRouteChanges(input.getMessage());
             case 37 -> failedOperationNumber = (int) input.getNumber();
             case 110 -> window = (int) input.getNumber();
+            case 111 -> {
+                List<Long> windows = new ArrayList<>();
+                input.addNumbers(windows, Encoder.VARINT);
+                hasWindows |= windows.stream().anyMatch(size -> size != 0);
+            }
             case 120 -> requestDelayMillis = input.getNumber();
             case 121 -> routeRevision = input.getNumber();
             case 130 -> needsConnection = input.getNumber() != 0;

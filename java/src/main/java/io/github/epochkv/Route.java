@@ -17,6 +17,9 @@ final class Route {
     boolean isRedirecting;
     /** It is true once the table no longer has the route. */
     boolean isReplaced;
+    /** These belong to Budget: the retries that need no token, and the position of the last one among those of all routes. */
+    int retryCreditCount;
+    long retryNumber;
 
     Route(long partition) {
         this.partition = partition;

@@ -65,6 +65,10 @@ final class RouteQuery {
         return best;
     }
 
+    boolean isFirstAttempt() {
+        return failureCount == 0;
+    }
+
     void send(Link link, Request request) {
         link.send(request);
         source = link;

@@ -139,7 +139,7 @@ final class Router {
 
     private void sendQueries() {
         Link source = missingHashes.isEmpty() ? null : lookup.selectSource(null, listRoutes());
-        if (source != null) {
+        if (source != null && (lookup.isFirstAttempt() || pool.budget.admitQuery(Budget.Query.ROUTES))) {
             lookup.send(source, createLookup(source));
         }
         missingHashes.clear();
@@ -149,7 +149,7 @@ final class Router {
         doubted.removeIf(route -> route.isReplaced);
         Collections.shuffle(doubted);
         source = doubted.isEmpty() ? null : subscription.selectSource(doubted.get(0), listRoutes());
-        if (source != null) {
+        if (source != null && pool.budget.admitQuery(Budget.Query.ROUTES)) {
             Request request = createSubscription(source, doubted);
             // The silence of a node that has not just responded must not pass for a wait.
             request.waitMillis = loop.now - source.heardAt < Link.OVERDUE_DELAY ? SUBSCRIPTION_WAIT_MILLIS : 0;
@@ -199,7 +199,7 @@ final class Router {
             return;
         }
         Link relay = subscription.findBestLink(route);
-        if (relay != null && relay.peer != owner) {
+        if (relay != null && relay.peer != owner && pool.budget.admitQuery(Budget.Query.PROBE)) {
             Request probe = new Request(Operation.PROBE, "");
             probe.partition = route.partition;
             probe.epoch = route.epoch;

@@ -18,7 +18,9 @@ final class TcpLink extends Link {
     private static final int HELLO_PROTOCOL_VERSION = 1;
     private static final int HELLO_WANTS_TICKET = 130;
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+    /** A busy node accepts late. But a node can also lose a connection without a reset, so a first dial gets less time. */
     private static final long GREETING_TIMEOUT = 15 * Clock.SECOND;
+    private static final long FIRST_GREETING_TIMEOUT = 6 * Clock.SECOND;
     private static final int INPUT_BYTES = 64 << 10;
     private static final int MAX_READS_PER_TURN = 32;
     private static final int OUTPUT_BYTES = 4 << 10;
@@ -36,6 +38,8 @@ final class TcpLink extends Link {
     private Encoder output;
     private int sentBytes;
     private long helloSentAt;
+    /** Until this time, an earlier timeout shows that the node needs longer to greet. */
+    private long slowUntil;
     private volatile boolean isConnected;
 
     TcpLink(Pool pool, Peer peer) {
@@ -60,7 +64,7 @@ final class TcpLink extends Link {
     @Override
     void connect() {
         isConnected = false;
-        greetingTimer.set(loop.now + GREETING_TIMEOUT);
+        greetingTimer.set(loop.now + (loop.now < slowUntil ? GREETING_TIMEOUT : FIRST_GREETING_TIMEOUT));
         try {
             SocketChannel dialed = SocketChannel.open();
             socket = dialed;
@@ -131,7 +135,8 @@ final class TcpLink extends Link {
 
     private void checkGreeting() {
         if (isOpening()) {
-            fail(ErrorCode.UNAVAILABLE, "no greeting within " + GREETING_TIMEOUT / Clock.SECOND + " s");
+            slowUntil = loop.now + GREETING_TIMEOUT;
+            fail(ErrorCode.UNAVAILABLE, "no greeting within " + (loop.now - openedAt) / Clock.SECOND + " s");
         }
     }
 

@@ -54,10 +54,6 @@ final class Throttle {
         this.loop = loop;
     }
 
-    boolean isLimited() {
-        return renewals.size != 0 || others.size != 0 || loop.now < pausedUntil;
-    }
-
     /** Queues call, and returns true, if it must not be sent on call.link now. */
     boolean hold(Call call) {
         Window window = getWindow(call);

@@ -13,6 +13,7 @@ final class Tickets {
     private static final long MIN_FETCH_INTERVAL = Clock.SECOND;
     private static final long MIN_FIRST_JOIN_TIMEOUT = 250 * Clock.MILLISECOND;
     private static final long FALLBACK_INTERVAL = 4 * Clock.SECOND;
+    private static final long BLOCKING_MEMORY = 10 * Clock.SECOND;
 
     final boolean isEnabled;
     /** It is null until a node has issued one, and after its end. */
@@ -28,6 +29,8 @@ final class Tickets {
     /** The time that the first join may take before that, or 0 once it has been sent. */
     private long firstJoinTimeout;
     private long fallbackAt;
+    /** The last time at which a connection has shown that UDP is blocked, perhaps only toward some nodes. */
+    private long blockingSeenAt;
 
     /** issuerChain is null without TLS. */
     record Ticket(byte[] sealed, byte[] secret, long renewAt, long expiresAt, X509Certificate[] issuerChain) {
@@ -51,7 +54,7 @@ final class Tickets {
 
     /** Reports whether a request that has waited in vain for a session may open a connection now. */
     boolean admitFallback() {
-        boolean isAdmitted = loop.now >= fallbackAt;
+        boolean isAdmitted = loop.now >= fallbackAt || loop.now - blockingSeenAt < BLOCKING_MEMORY;
         fallbackAt = isAdmitted ? loop.now + Clock.addJitter(FALLBACK_INTERVAL) : fallbackAt;
         return isAdmitted;
     }
@@ -68,6 +71,7 @@ final class Tickets {
     /** Follows the greeting on a connection that silence has caused. */
     void recordBlocking() {
         blockedAt = loop.now;
+        blockingSeenAt = loop.now;
     }
 
     void renewIfDue(Peer peer) {

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A cluster of real processes with TLS. EPOCHKV_BINARY names the server binary; the default is epochkv on the PATH. */
 final class Cluster {
@@ -97,7 +98,7 @@ final class Cluster {
 
     /** Returns the output of program in a JVM whose resolver knows only localhost, at an address without a node. */
     static String runWithOwnHostsFile(Class<?> program, Path directory, String... arguments) throws IOException, InterruptedException {
-        Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 localhost\n");
+        Path hostsFile = Files.writeString(directory.resolve("hosts"), formatHostsFile("127.0.0.2"));
         List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin/java").toString(),
                 "-Djdk.net.hosts.file=" + hostsFile, "-cp", System.getProperty("java.class.path"), program.getName()));
         command.addAll(List.of(arguments));
@@ -105,6 +106,11 @@ final class Cluster {
         String output = new String(child.getInputStream().readAllBytes(), UTF_8).strip();
         assertEquals(0, child.waitFor(), Files.readString(directory.resolve("errors")));
         return output;
+    }
+
+    /** Names localhost in upper and lower case, which the JDK's reader of the file distinguishes, unlike a resolver. */
+    static String formatHostsFile(String address) {
+        return address + IntStream.range(0, 64).mapToObj(variant -> " " + HostNames.varyCase("localhost", variant)).collect(Collectors.joining());
     }
 
     private static String runProcess(List<String> command) throws IOException, InterruptedException {

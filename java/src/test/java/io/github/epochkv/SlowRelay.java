@@ -5,6 +5,8 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,11 +16,16 @@ final class SlowRelay {
     final String address;
     /** It counts the bytes toward the node. */
     final AtomicLong sentBytes = new AtomicLong();
+    private final List<Socket> silentSockets = new ArrayList<>();
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
 
-    SlowRelay(String nodeAddress) throws IOException {
+    /** It accepts the first silentCount connections, and then neither reads nor closes them. */
+    SlowRelay(String nodeAddress, int silentCount) throws IOException {
         address = "127.0.0.1:" + listener.getLocalPort();
         startThread(() -> {
+            for (int count = 0; count < silentCount; count++) {
+                silentSockets.add(listener.accept());
+            }
             while (true) {
                 Socket client = listener.accept();
                 Socket node = new Socket(InetAddress.getLoopbackAddress(), Integer.parseInt(nodeAddress.split(":")[1]));
@@ -51,7 +58,7 @@ final class SlowRelay {
     }
 
     /** An exception, as from a closed socket, only ends the thread. */
-    private static void startThread(Callable<?> task) {
+    static void startThread(Callable<?> task) {
         Thread thread = new Thread(new FutureTask<>(task));
         thread.setDaemon(true);
         thread.start();

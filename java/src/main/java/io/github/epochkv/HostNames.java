@@ -1,0 +1,36 @@
+package io.github.epochkv;
+
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+
+/**
+ * Resolves a name after its address has failed. The JVM keeps each result for 30 s, which outlasts a lease, and has no
+ * call that bypasses that cache. But the cache distinguishes upper and lower case, which resolvers do not (RFC 4343).
+ */
+final class HostNames {
+    private static final int VARIANT_BITS = 6;
+
+    private HostNames() {
+    }
+
+    /** Blocks, and returns addresses that are about a second old at most, if host has at least five letters. */
+    static InetAddress[] resolveAgain(String host) throws UnknownHostException {
+        try {
+            return InetAddress.getAllByName(varyCase(host, System.nanoTime() / Clock.SECOND));
+        } catch (UnknownHostException e) {
+            return InetAddress.getAllByName(host); // The JDK's own reader of a hosts file compares the case.
+        }
+    }
+
+    /** Inverts the case of the first letters of host that the bits of variant select. An IPv6 address stays as it is. */
+    static String varyCase(String host, long variant) {
+        char[] characters = host.toCharArray();
+        int bitIndex = host.contains(":") ? VARIANT_BITS : 0;
+        for (int index = 0; index < characters.length && bitIndex < VARIANT_BITS; index++) {
+            if (Character.isLetter(characters[index]) && (variant >> bitIndex++ & 1) != 0) {
+                characters[index] ^= 'a' - 'A';
+            }
+        }
+        return new String(characters);
+    }
+}

@@ -1,0 +1,97 @@
+package io.github.epochkv;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The silence of all nodes, and the order in which the client returns to its owners afterwards. A whole fleet then has
+ * calls for each owner, which would overflow the nodes' links. So the owners take turns, as fast as they answer.
+ */
+final class Isolation {
+    /** The remaining time of a call counts up to the default TTL. */
+    static final long MAX_REMAINING_TIME = 20 * Clock.SECOND;
+
+    private static final long ISOLATION_DELAY = Clock.SECOND;
+    /** The next owner gets its turn after this long without an answer. */
+    private static final long TURN_TIMEOUT = 500 * Clock.MILLISECOND;
+    /** A call waits for its owner's turn for at most a quarter of its remaining time. */
+    private static final long MAX_WAIT_DIVISOR = 4;
+
+    /** The end of the last isolation, or 0. */
+    long endedAt;
+
+    private final Pool pool;
+    private final EventLoop loop;
+    private final EventLoop.Timer turnTimer;
+    /** The time by which each waiting owner gets its turn. */
+    private final Map<Peer, Long> turnDeadlines = new HashMap<>();
+    /** The first failure of a node since the last response of any node. */
+    private long silentSince = Clock.NEVER;
+    private Peer awaitedOwner;
+    private long nextTurnAt;
+
+    Isolation(Pool pool) {
+        this.pool = pool;
+        loop = pool.loop;
+        turnTimer = loop.createTimer(this::advanceTurns);
+    }
+
+    boolean isActive() {
+        return loop.now - silentSince >= ISOLATION_DELAY;
+    }
+
+    void recordFailure() {
+        silentSince = Math.min(silentSince, loop.now);
+    }
+
+    /** Precedes each response. If sender has been silent too, an isolation explains the silence of the others. */
+    void recordResponse(Link sender, boolean wasSenderSilent) {
+        boolean hasEnded = wasSenderSilent && isActive();
+        silentSince = Clock.NEVER;
+        if (hasEnded) {
+            endedAt = loop.now;
+            nextTurnAt = 0;
+            pool.listPeers().forEach(peer -> peer.recordIsolationEnd(sender instanceof DatagramLink));
+            pool.listener.handleIsolationEnd();
+        }
+    }
+
+    /** Makes the calls for owner, of which one has deadline, wait for its turn. */
+    void addCall(Peer owner, long deadline) {
+        turnDeadlines.merge(owner, loop.now + Math.min(deadline - loop.now, MAX_REMAINING_TIME) / MAX_WAIT_DIVISOR, Math::min);
+        turnTimer.set(loop.now);
+    }
+
+    /** Reports whether call must wait for its owner's turn. A newer call ends that wait, so that the others share its packet. */
+    boolean isWaiting(Call call) {
+        if (turnDeadlines.isEmpty()) {
+            return false;
+        } else if (call.startedAt > endedAt && turnDeadlines.remove(call.route.getOwner()) != null) {
+            pool.listener.wakeCalls();
+        }
+        return turnDeadlines.containsKey(call.route.getOwner());
+    }
+
+    void recordOutcome(Peer owner) {
+        if (owner == awaitedOwner) {
+            awaitedOwner = null;
+            nextTurnAt = 0;
+            turnTimer.set(loop.now);
+        }
+    }
+
+    private void advanceTurns() {
+        for (Peer owner : turnDeadlines.keySet().stream().sorted(Comparator.comparingLong(turnDeadlines::get)).toList()) {
+            long turnAt = Math.min(nextTurnAt, turnDeadlines.get(owner));
+            if (loop.now < turnAt) {
+                turnTimer.set(turnAt);
+                return;
+            }
+            turnDeadlines.remove(owner);
+            awaitedOwner = owner;
+            nextTurnAt = loop.now + TURN_TIMEOUT;
+            pool.listener.wakeCalls();
+        }
+    }
+}

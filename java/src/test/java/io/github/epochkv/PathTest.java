@@ -1,0 +1,127 @@
+package io.github.epochkv;
+
+import static io.github.epochkv.Cluster.callOnLoop;
+import static io.github.epochkv.Cluster.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests paths to the nodes that change, are slow, or lose their state. */
+class PathTest extends ClusterTestBase {
+    /** It is less than the JVM's cache keeps an address, and than a call's default timeout. */
+    private static final Duration SYMPTOM_TIMEOUT = Duration.ofSeconds(12);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void clientFollowsANameToItsNewAddress() throws Exception {
+        String port = cluster.endpoints.substring(cluster.endpoints.lastIndexOf(':') + 1);
+        String output = Cluster.runWithOwnHostsFile(ResolverProgram.class, directory, "localhost:" + port, cluster.adminDirectory.toString());
+        assertEquals("OK", output);
+    }
+
+    @Test
+    void largePutOnASlowLinkIsSentOnce() throws Exception {
+        List<SlowRelay> relays = new ArrayList<>();
+        List<String> nodes = List.of(cluster.endpoints.split(","));
+        for (String node : nodes) {
+            relays.add(new SlowRelay(node, 0));
+        }
+        String endpoints = String.join(",", relays.stream().map(relay -> relay.address).toList());
+        try (Client distant = Client.builder(endpoints).tlsDirectory(cluster.adminDirectory).tcpOnly().build()) {
+            Pool pool = distant.engine.pool;
+            callOnLoop(distant, () -> {
+                nodes.forEach(node -> pool.peers.put(node, pool.getPeer(relays.get(nodes.indexOf(node)).address)));
+                return null;
+            });
+            distant.put(key, "x").join();
+            CompletableFuture<Long> put = distant.withTimeout(Duration.ofMinutes(1)).put(key, new byte[1_000_000]);
+            Callable<Boolean> isResent = () -> relays.stream().filter(relay -> relay.sentBytes.get() > 50_000).count() > 1;
+            waitUntil(() -> put.isDone() || isResent.call());
+            assertFalse(isResent.call(), "the put has gone to a second node during its upload, expected one attempt");
+            assertTrue(put.join() > 0);
+        } finally {
+            relays.forEach(SlowRelay::close);
+        }
+    }
+
+    @Test
+    void connectionWithoutAGreetingIsReplaced() throws Exception {
+        SlowRelay relay = new SlowRelay(cluster.endpoints.split(",")[0], 1);
+        try (Client distant = Client.builder(relay.address).tlsDirectory(cluster.adminDirectory).build()) {
+            assertTrue(distant.withTimeout(SYMPTOM_TIMEOUT).get(key).join().isEmpty());
+        } finally {
+            relay.close();
+        }
+    }
+
+    @Test
+    void nodeMayAnswerPacketsFromAnotherAddress() throws Exception {
+        String owner = cluster.findOwnerAddress(key);
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (DatagramSocket front = new DatagramSocket(0, loopback); DatagramSocket back = new DatagramSocket(0, loopback)) {
+            AtomicReference<SocketAddress> clientAddress = new AtomicReference<>();
+            SocketAddress node = new InetSocketAddress(loopback, Integer.parseInt(owner.split(":")[1]));
+            forwardPackets(front, back, source -> {
+                clientAddress.set(source);
+                return node;
+            });
+            forwardPackets(back, back, source -> clientAddress.get());
+            client.get(key).join();
+            Peer peer = callOnLoop(client, () -> client.engine.pool.getPeer("127.0.0.1:" + front.getLocalPort()));
+            waitUntil(() -> callOnLoop(client, () -> {
+                peer.datagrams.open();
+                return peer.datagrams.isUsable();
+            }));
+        }
+    }
+
+    private static void forwardPackets(DatagramSocket input, DatagramSocket output, UnaryOperator<SocketAddress> findDestination) {
+        SlowRelay.startThread(() -> {
+            while (true) {
+                DatagramPacket packet = new DatagramPacket(new byte[2000], 2000);
+                input.receive(packet);
+                packet.setSocketAddress(findDestination.apply(packet.getSocketAddress()));
+                output.send(packet);
+            }
+        });
+    }
+
+    /** Prints the result of a read after localhost has moved to the cluster's address. */
+    static final class ResolverProgram {
+        private ResolverProgram() {
+        }
+
+        public static void main(String[] arguments) throws IOException {
+            try (Client client = Client.builder(arguments[0]).tlsDirectory(Path.of(arguments[1])).build()) {
+                // Each attempt is short, and only a refusal shows that the client has resolved the name.
+                String failure = "";
+                while (!failure.contains("refused")) {
+                    failure = client.withTimeout(Duration.ofMillis(300)).get("a").handle((entry, error) -> String.valueOf(error)).join();
+                }
+                Files.writeString(Path.of(System.getProperty("jdk.net.hosts.file")), Cluster.formatHostsFile("127.0.0.1"));
+                System.out.println(client.withTimeout(SYMPTOM_TIMEOUT).get("a")
+                        .handle((entry, error) -> error == null ? "OK" : EpochKvException.findIn(error).orElseThrow().getCode().name()).join());
+            }
+        }
+    }
+}

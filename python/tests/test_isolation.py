@@ -1,0 +1,39 @@
+import math
+import time
+from unittest.mock import Mock
+
+from epochkv._native.isolation import Isolation
+from epochkv._native.router import Router
+
+
+def test_isolated_client_tries_one_connection_at_a_time():
+    isolation = Isolation()
+    isolation.record_failure(0)
+    assert isolation.admit_trial("a", 0.5)
+    assert [isolation.admit_trial(node, 1) for node in "bcb"] == [True, False, True]
+    assert [isolation.admit_trial(node, 2.5) for node in "cb"] == [True, False]
+
+
+def test_owners_take_turns_by_their_deadlines():
+    isolation, deadlines = Isolation(), {"a": 15, "b": 1, "c": 1.2, "d": 10, "e": math.inf}
+    isolation.start_turns(list(deadlines), 0)
+
+    def list_waiting_nodes(now):
+        isolation.advance_turns(deadlines, now)
+        return "".join(sorted(isolation.waiting_nodes))
+
+    assert list_waiting_nodes(0) == list_waiting_nodes(0.2) == "acde"
+    assert list_waiting_nodes(0.3) == "ade"  # A quarter of its remaining time has passed.
+    isolation.record_outcome()
+    assert list_waiting_nodes(0.31) == list_waiting_nodes(0.8) == "ae"
+    assert list_waiting_nodes(0.82) == "e"
+
+
+def test_query_waits_for_no_dial_long_after_its_node_has_failed():
+    router, now = Router(Mock(), ["a:1", "b:1"], None, 0, endpoints_only=False), time.monotonic()
+    router.start_task = lambda coroutine: coroutine.close() or Mock()
+    responsive, dialed = router.nodes.values()
+    responsive.connection, responsive.is_responsive = Mock(), True
+    dialed.start_dial(now)
+    assert router._select_node([], {responsive: now - 1}, now) is None
+    assert router._select_node([], {responsive: now - 13}, now) is responsive
