@@ -167,3 +167,11 @@ The nodes' machines were 73% busy, of which the store took 25 points and steal t
 - **The steady p99 is twice that of the median generator in the runs above,** which lasted 25 s. These last 60 s, and include several reliefs of slow nodes.
 
 This cluster took 331 core-hours.
+
+## The questions for release 0.5.0
+
+One machine models the packet limit with a token bucket, which costs the nodes no CPU time, and it has neither the tunnel's delays nor machines of unequal speed. So:
+
+1. Do the rules for a reconnection, the larger packets and the faster failover help where the limit is real? Twelve nodes with all 325 schedulers have the target's load for each node, so they are the smallest
+   cluster that shows it. 0.4.0 and the new build take turns on the same machines.
+2. Only if they do: does the full size keep every lease in a cold start and a reconnection, and how long do its recoveries take? A worker's packets grow with the number of its owners, so twelve nodes cannot show that.
