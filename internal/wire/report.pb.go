@@ -588,8 +588,12 @@ type Responsiveness struct {
 	IsOverloaded bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// requests_per_second covers the last two seconds. It includes rejected requests, which cost CPU time too.
 	RequestsPerSecond uint64 `protobuf:"varint,4,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The lowest and the highest of the mean delays in each of the last three seconds. The highest is at least 1,
+	// except from a node of release 0.4.0, which sends neither.
+	LowestMeanDelayUs  uint64 `protobuf:"varint,5,opt,name=lowest_mean_delay_us,json=lowestMeanDelayUs,proto3" json:"lowest_mean_delay_us,omitempty"`
+	HighestMeanDelayUs uint64 `protobuf:"varint,6,opt,name=highest_mean_delay_us,json=highestMeanDelayUs,proto3" json:"highest_mean_delay_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Responsiveness) Reset() {
@@ -646,6 +650,20 @@ func (x *Responsiveness) GetIsOverloaded() bool {
 func (x *Responsiveness) GetRequestsPerSecond() uint64 {
 	if x != nil {
 		return x.RequestsPerSecond
+	}
+	return 0
+}
+
+func (x *Responsiveness) GetLowestMeanDelayUs() uint64 {
+	if x != nil {
+		return x.LowestMeanDelayUs
+	}
+	return 0
+}
+
+func (x *Responsiveness) GetHighestMeanDelayUs() uint64 {
+	if x != nil {
+		return x.HighestMeanDelayUs
 	}
 	return 0
 }
@@ -1002,12 +1020,14 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x0eexpected_count\x18\x03 \x01(\rR\rexpectedCount\x12\x1d\n" +
 	"\n" +
 	"lost_count\x18\x04 \x01(\rR\tlostCount\x12&\n" +
-	"\x0fis_network_loss\x18\x05 \x01(\bR\risNetworkLoss\"\xb7\x01\n" +
+	"\x0fis_network_loss\x18\x05 \x01(\bR\risNetworkLoss\"\x9b\x02\n" +
 	"\x0eResponsiveness\x12,\n" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
-	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xaa\t\n" +
+	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\x12/\n" +
+	"\x14lowest_mean_delay_us\x18\x05 \x01(\x04R\x11lowestMeanDelayUs\x121\n" +
+	"\x15highest_mean_delay_us\x18\x06 \x01(\x04R\x12highestMeanDelayUs\"\xaa\t\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +

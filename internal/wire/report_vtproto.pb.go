@@ -182,6 +182,8 @@ func (m *Responsiveness) CloneVT() *Responsiveness {
 	r.PeakDelayUs = m.PeakDelayUs
 	r.IsOverloaded = m.IsOverloaded
 	r.RequestsPerSecond = m.RequestsPerSecond
+	r.LowestMeanDelayUs = m.LowestMeanDelayUs
+	r.HighestMeanDelayUs = m.HighestMeanDelayUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -524,6 +526,12 @@ func (this *Responsiveness) EqualVT(that *Responsiveness) bool {
 		return false
 	}
 	if this.RequestsPerSecond != that.RequestsPerSecond {
+		return false
+	}
+	if this.LowestMeanDelayUs != that.LowestMeanDelayUs {
+		return false
+	}
+	if this.HighestMeanDelayUs != that.HighestMeanDelayUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1184,6 +1192,16 @@ func (m *Responsiveness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestMeanDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestMeanDelayUs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.LowestMeanDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowestMeanDelayUs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RequestsPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestsPerSecond))
 		i--
@@ -1710,6 +1728,12 @@ func (m *Responsiveness) SizeVT() (n int) {
 	}
 	if m.RequestsPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestsPerSecond))
+	}
+	if m.LowestMeanDelayUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowestMeanDelayUs))
+	}
+	if m.HighestMeanDelayUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestMeanDelayUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3315,6 +3339,44 @@ func (m *Responsiveness) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowestMeanDelayUs", wireType)
+			}
+			m.LowestMeanDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LowestMeanDelayUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestMeanDelayUs", wireType)
+			}
+			m.HighestMeanDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestMeanDelayUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5544,6 +5606,44 @@ func (m *Responsiveness) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowestMeanDelayUs", wireType)
+			}
+			m.LowestMeanDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LowestMeanDelayUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestMeanDelayUs", wireType)
+			}
+			m.HighestMeanDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestMeanDelayUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
