@@ -34,6 +34,7 @@ type roundTripTimer struct {
 	offset    time.Duration
 	// longestRoundTrip covers the delayMonitor's present interval.
 	longestRoundTrip time.Duration
+	mean             roundTripMean
 	// slowIntervals has a bit for each of the last delayIntervalCount intervals.
 	slowIntervals uint16
 	quality       linkQuality
@@ -62,6 +63,7 @@ func (t *roundTripTimer) observeMessage(message *wire.PeerMessage, now time.Dura
 	}
 	if roundTrip > 0 {
 		t.longestRoundTrip = max(t.longestRoundTrip, roundTrip)
+		t.mean.add(roundTrip)
 		t.quality.observeRoundTrip(roundTrip)
 	}
 	return roundTrip
@@ -90,6 +92,7 @@ type delayMonitor struct {
 	// overloadExpiry is the time at which the last overload has left delays.
 	overloadExpiry time.Duration
 	baselines      baselineTable
+	meanDelays     meanDelayHistory
 }
 
 // observeOverload records the queue delay of requests that an overloaded node handles.
@@ -128,6 +131,7 @@ func (m *delayMonitor) tick(peers []*peer, requestCount uint64, now time.Duratio
 	shiftIn(m.delays[:], commonDelay)
 	shiftIn(m.typicalDelays[:], typicalDelay)
 	m.localDelay = 0
+	m.meanDelays.endInterval(peers)
 	for _, p := range peers {
 		p.timer.endInterval(m.baselines.get(p), typicalDelay)
 	}
@@ -149,10 +153,12 @@ func (m *delayMonitor) getSustainedDelay() time.Duration {
 
 func (m *delayMonitor) buildReport(now time.Duration) *wire.Responsiveness {
 	const peakSeconds = uint64(peakIntervalCount * delayInterval / time.Second)
+	lowestMean, highestMean := m.meanDelays.getRange()
 	return &wire.Responsiveness{
 		SustainedDelayUs:  uint64(m.getSustainedDelay().Microseconds()),
 		PeakDelayUs:       uint64(slices.Max(m.typicalDelays[:]).Microseconds()),
 		IsOverloaded:      now < m.overloadExpiry,
 		RequestsPerSecond: (m.requestCounts[0] - m.requestCounts[peakIntervalCount]) / peakSeconds,
+		LowestMeanDelayUs: uint64(lowestMean.Microseconds()), HighestMeanDelayUs: max(uint64(highestMean.Microseconds()), 1),
 	}
 }

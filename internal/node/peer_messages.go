@@ -170,7 +170,7 @@ func (n *Node) handleRelayedItems(from ids.Node, message *wire.PeerMessage) erro
 func (n *Node) fillStatus(message *wire.PeerMessage) {
 	message.IsOverQuota, message.IsStopping = n.resources.isOverQuota, n.isStopping
 	message.GrantsReadLeases, message.ClusterVersion = n.config.UsesReadLeases, uint32(n.clusterVersion)
-	message.RequestsPerSecond = max(n.peers.delays.getRequestRate(), 1)
+	message.RequestsPerSecond = n.getAnnouncedRequestRate()
 	message.LacksDiskSpace, message.IsDiskStalled = n.resources.disk.isBlocking(), n.resources.isDiskStalled
 	message.UnavailablePartitions, message.LacksController = n.partitions.unavailablePartitions, !n.controller.isDirect
 }

@@ -103,6 +103,15 @@ func (s *peerSet) getRequestRate(node ids.Node) float64 {
 	return float64(s.delays.getRequestRate())
 }
 
+// getAnnouncedRequestRate returns the requests_per_second of the node's peer messages. It is 0 while the controller has
+// marked the node as slow, so that no owner takes the load that it has handed over for spare capacity.
+func (n *Node) getAnnouncedRequestRate() uint64 {
+	if n.controller.ownershipLimits.GetProbationMs() != 0 {
+		return 0
+	}
+	return max(n.peers.delays.getRequestRate(), 1)
+}
+
 // canServeReads reports whether node is a staying peer that supports reads at replicas, and is not slow.
 func (s *peerSet) canServeReads(node ids.Node) bool {
 	return s.isStayingPeer(uint32(node)) && s.byNode[node].requestRate != 0 && !s.byNode[node].timer.isSlow()

@@ -104,7 +104,7 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 
 func (l *leader) tick() {
 	l.planner.Queue.MarkExpired()
-	for _, n := range l.health.AttributeLinkFaults() {
+	for _, n := range append(l.health.AttributeLinkFaults(), l.health.CompareMeanDelays()...) {
 		l.planner.Queue.MarkDirty(n.Partitions...)
 	}
 	l.admin.finishRemovals()

@@ -35,6 +35,7 @@ type View struct {
 	// BadLinks runs while a link between two reporting nodes is not up.
 	BadLinks     policy.Stopwatch
 	attributedAt time.Duration
+	meanDelays   meanDelayComparison
 }
 
 // Node is what the leader knows of a node beyond the registry.
@@ -45,6 +46,8 @@ type Node struct {
 	loadHistory
 	// blame runs while bad links point to the node or its zone.
 	blame policy.Stopwatch
+	// excessMeanDelay runs while HasExcessMeanDelay holds.
+	excessMeanDelay policy.Stopwatch
 	// LastUnhealthyAt is the last time at which the node was known not to work.
 	LastUnhealthyAt time.Duration
 }

@@ -40,11 +40,11 @@ type Slowness struct {
 // assessSpeed updates the slowness of n from its new report, which has come elapsed after the previous one.
 func (h *View) assessSpeed(n *state.Node, elapsed time.Duration) {
 	switch isSlow := h.GetHealth(n).IsSlow; {
-	case h.IsDelayed(n) && (isSlow || !h.policy.DisablesBalancing && h.isOutlier(n)):
+	case h.IsDelayed(n) && (isSlow && !h.isDelayShared(n) || !isSlow && !h.policy.DisablesBalancing && h.isOutlier(n)):
 		h.noteSymptom(n, fmt.Sprintf("it has delays of %v", h.GetSustainedDelay(n).Round(time.Millisecond)))
 	case isSlow && h.clock.Now() >= h.GetProbationEnd(n):
 		h.endProbation(n)
-	case h.isFasterThan(n, h.policy.SlowNodeDelay):
+	case h.isFasterThan(n, h.policy.SlowNodeDelay) && !h.exceedsUsualMeanDelay(h.getHighestMeanDelay(n), meanDelayRatio):
 		h.GetHealth(n).provenRate = max(h.getRequestRate(n), h.GetHealth(n).provenRate*(1-float64(elapsed)/float64(h.policy.LoadWindow)))
 	}
 }
@@ -117,6 +117,9 @@ func (h *View) isFasterThan(n *state.Node, delay time.Duration) bool {
 // HasRoomBeside reports whether n has spare CPU time, and far less delay than the saturated node other.
 // A slow node can have that too.
 func (h *View) HasRoomBeside(n, other *state.Node) bool {
+	if h.HasExcessMeanDelay(other) {
+		return h.isReference(n) && !h.IsOverloaded(n) && meanDelayRatio*h.getHighestMeanDelay(n).Seconds() <= h.GetLowestMeanDelay(other).Seconds()
+	}
 	measured := h.GetReport(n).GetResponsiveness()
 	return measured != nil && h.HasRecentReport(n) && !measured.IsOverloaded && !h.IsDelayed(n) &&
 		time.Duration(measured.PeakDelayUs)*time.Microsecond < h.GetSustainedDelay(other)/slowDelayRatio
@@ -158,6 +161,15 @@ func (h *View) isOutlier(n *state.Node) bool {
 		return h.getRequestRate(n) < starvedLoadRatio*meanRate
 	}
 	return !h.hasUnprovenLoad(n, meanRate)
+}
+
+// isDelayShared reports whether most nodes that are not marked have about the sustained delay of n, or a longer one.
+func (h *View) isDelayShared(n *state.Node) bool {
+	isUnmarked := func(other *state.Node) bool { return h.HasRecentReport(other) && !h.GetHealth(other).IsSlow }
+	delayedCount := state.CountFunc(h.Nodes, func(other *state.Node) bool {
+		return isUnmarked(other) && symptomDelayRatio*h.GetSustainedDelay(other).Seconds() >= h.GetSustainedDelay(n).Seconds()
+	})
+	return 2*delayedCount > state.CountFunc(h.Nodes, isUnmarked)
 }
 
 // GetProbationEnd returns the time at which the slow node n stops counting as slow, unless it is delayed again.

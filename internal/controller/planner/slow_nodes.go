@@ -12,7 +12,7 @@ const (
 	// A straggler hands over one shedDivisor of its partitions in each shedInterval, after which its reports show the effect.
 	shedDivisor  = 3
 	shedInterval = 2500 * time.Millisecond
-	// From severeDelay on, the divisor is one less.
+	// From severeDelay on, and for an excess mean delay, the divisor is one less.
 	severeDelay = time.Second
 	// shedCheckInterval is the time between two searches for stragglers.
 	shedCheckInterval = 250 * time.Millisecond
@@ -49,8 +49,8 @@ func (s *shedder) relieveStragglersIfDue() {
 	s.checkedAt = now
 	for _, n := range s.Nodes {
 		// Load balancing relieves a node with hot keys, but not while a zone is impaired.
-		if s.health.IsSaturated(n) && s.GetPlanning(n).OwnerCount > 1 && now >= s.GetPlanning(n).shedAt+shedInterval &&
-			s.health.IsStraggler(n, len(s.health.ListImpairedZones()) > 0) {
+		if s.GetPlanning(n).OwnerCount > 1 && now >= s.GetPlanning(n).shedAt+shedInterval && (s.health.HasExcessMeanDelay(n) ||
+			s.health.IsSaturated(n) && s.health.IsStraggler(n, len(s.health.ListImpairedZones()) > 0)) {
 			s.shedPartitions(n)
 		}
 	}
@@ -66,7 +66,7 @@ func (s *shedder) shedPartitions(n *state.Node) {
 		return cmp.Compare(s.health.SumRequestRates(b), s.health.SumRequestRates(a))
 	})
 	now, shedCount, addedCounts := s.clock.Now(), 0, map[*state.Node]int{}
-	divisor := shedDivisor - state.CountIf(s.health.GetSustainedDelay(n) >= severeDelay)
+	divisor := shedDivisor - state.CountIf(s.health.GetSustainedDelay(n) >= severeDelay || s.health.HasExcessMeanDelay(n))
 	for ; shedCount*divisor < len(owned) && shedCount < len(owned)-1; shedCount++ {
 		p, successor := s.findShedPartition(n, owned, addedCounts)
 		if p == nil {
@@ -79,7 +79,8 @@ func (s *shedder) shedPartitions(n *state.Node) {
 	if shedCount > 0 {
 		s.GetPlanning(n).shedAt = now
 		s.health.SetOwnerLimit(n, s.GetPlanning(n).OwnerCount-shedCount)
-		s.logger.Warn("node is saturated", "node", n.Info.Name, "delay", s.health.GetSustainedDelay(n), "shed_partitions", shedCount)
+		s.logger.Warn("node is saturated", "node", n.Info.Name, "delay", s.health.GetSustainedDelay(n),
+			"mean_delay", s.health.GetLowestMeanDelay(n), "shed_partitions", shedCount)
 	}
 }
 

@@ -90,6 +90,7 @@ func ListScenarios() []Scenario {
 		{"slow-node-cpu", newSlowNodeScenario(newPeriodicPause(80*time.Millisecond, 100*time.Millisecond))},
 		{"slow-node-fleet", runSlowNodeUnderFleet},
 		{"slow-node-starved", runStarvedNode},
+		{"slow-node-bursts", runShortBursts},
 		{"slow-nodes-all", runAllNodesSlow},
 		{"node-return", runNodeReturn},
 		{"slow-catch-up", runSlowCatchUp},

@@ -33,6 +33,19 @@ func newPeriodicPause(pause, cycle time.Duration) slowdown {
 	}
 }
 
+// newRandomPause returns a slowdown whose stops and gaps last 0.5 to 1.5 times their means, so that no two nodes keep their phase.
+func newRandomPause(meanPause, meanGap time.Duration) slowdown {
+	return func(m *machine, until time.Duration) {
+		s := m.simulation
+		draw := func(mean time.Duration) time.Duration { return mean/2 + time.Duration(s.random.Int64N(int64(mean))) }
+		for delay := draw(meanGap); s.now+delay < until; delay += draw(meanGap) {
+			pause := draw(meanPause)
+			s.schedule(delay, func() { m.pause(pause, false) })
+			delay += pause
+		}
+	}
+}
+
 // newSlowNodeScenario returns a scenario that slows all nodes, then one, and waits for the return of its partitions.
 func newSlowNodeScenario(slowDown slowdown) func(*simulation) {
 	return func(s *simulation) {
@@ -119,6 +132,27 @@ func (s *simulation) delayNodeUnderFleet(policy fsm.Policy) {
 	s.runFor(slowNodeReactionTime)
 	after := f.runPeriod(renewalPeriod)
 	stopRenewals()
+	s.require(getP99(after.calls) <= 2*getP99(before.calls), "expected at most twice the p99\nbefore: %v\nafter: %v", before, after)
+}
+
+// runShortBursts stops all nodes, and then one, for half of the time. Each stop is far shorter than Policy.SlowNodeDelay.
+func runShortBursts(s *simulation) {
+	const requestRate = 1500
+	f := s.startBalancedFleet(100, fsm.Policy{BusyRequestRate: 5 * requestRate})
+	stopMainJob := f.startMainJob(requestRate, mainJobReadShare)
+	before := f.runPeriod(slowNodeReactionTime)
+	stopInBursts := newRandomPause(15*time.Millisecond, 15*time.Millisecond)
+	for _, m := range s.nodes {
+		stopInBursts(m, s.now+2*slowNodeReactionTime)
+	}
+	beginCount := f.observer.beginCount
+	s.runFor(3 * slowNodeReactionTime)
+	s.require(f.observer.beginCount == beginCount, "stopping all nodes began %d epochs, expected none", f.observer.beginCount-beginCount)
+
+	stopInBursts(pick(s.random, s.nodes...), s.now+3*slowNodeReactionTime)
+	s.runFor(2 * slowNodeReactionTime)
+	after := f.runPeriod(slowNodeReactionTime)
+	stopMainJob()
 	s.require(getP99(after.calls) <= 2*getP99(before.calls), "expected at most twice the p99\nbefore: %v\nafter: %v", before, after)
 }
 

@@ -65,7 +65,7 @@ func getShortSeedCount(scenario Scenario) uint64 {
 		return 50
 	case "random-rollbacks-with-disk-loss":
 		return 25
-	case "rack-loss", "slow-node-starved", "slow-nodes-all", "read-flood", "packet-flood", "cpu-starvation", "renewal-overload":
+	case "rack-loss", "slow-node-starved", "slow-node-bursts", "slow-nodes-all", "read-flood", "packet-flood", "cpu-starvation", "renewal-overload":
 		return 1
 	default:
 		return 4
