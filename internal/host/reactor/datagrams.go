@@ -15,7 +15,7 @@ import (
 
 const (
 	sweepInterval = 100 * time.Millisecond
-	// heldRoundCount bounds the wait of a response for others, in units of getMemberInterval.
+	// heldRoundCount is the time for which a prompt response waits for others, in units of getMemberInterval.
 	heldRoundCount = 2
 )
 
@@ -189,11 +189,11 @@ func (d *datagramServer) sendReplies(batches []*replyBatch) {
 		}
 	}
 	s := d.server
-	maxHold := heldRoundCount * s.getMemberInterval()
+	minHold := heldRoundCount * s.getMemberInterval()
 	if s.isStopped.Load() {
-		maxHold = 0
+		minHold = 0
 	}
-	isHolding := d.table.AppendResponses(s.clock.Now(), maxHold, &d.output, d.sender.SendBatch)
+	isHolding := d.table.AppendResponses(s.clock.Now(), minHold, &d.output, d.sender.SendBatch)
 	d.sender.SendBatch(&d.output)
 	if isHolding && !d.isReleasePosted {
 		d.isReleasePosted = true

@@ -55,3 +55,16 @@ func TestResponsesToOnePacketShareAPacketForABoundedTime(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowResponseWaitsLongerForItsGroup(t *testing.T) {
+	const minHold, requestedAt = time.Millisecond, time.Second
+	for responseTime, expectedHold := range map[time.Duration]time.Duration{
+		toleratedResponseTime: minHold, toleratedResponseTime + 2*time.Millisecond: slowGroupFactor * 2 * time.Millisecond, time.Second: maxSlowGroupHold,
+	} {
+		group, now := responseGroup{missingCount: 1}, requestedAt+responseTime
+		if group.takeIfDue(now, requestedAt, minHold) || group.takeIfDue(now+expectedHold-1, requestedAt, minHold) ||
+			!group.takeIfDue(now+expectedHold, requestedAt, minHold) {
+			t.Errorf("a response after %v was not held for %v", responseTime, expectedHold)
+		}
+	}
+}

@@ -328,10 +328,11 @@ func (t *Table[Identity]) QueueResponses(id host.Connection, frames []byte) {
 }
 
 // AppendResponses adds the packets with the queued responses to output. It passes a full output to send.
-// It holds those of an incomplete responseGroup for up to maxHold. With isHolding, the caller must call it again.
-func (t *Table[Identity]) AppendResponses(now, maxHold time.Duration, output *Batch, send func(*Batch)) (isHolding bool) {
+// It holds those of an incomplete responseGroup for minHold or longer, unless that is 0.
+// With isHolding, the caller must call it again.
+func (t *Table[Identity]) AppendResponses(now, minHold time.Duration, output *Batch, send func(*Batch)) (isHolding bool) {
 	t.due = slices.DeleteFunc(t.due, func(s *NodeSession[Identity]) bool {
-		if isDue := s.group.takeIfDue(now, maxHold); !isDue {
+		if isDue := s.group.takeIfDue(now, s.usedAt, minHold); !isDue {
 			return false
 		}
 		output.data = s.appendFrames(output.data, kindResponses, laneResponses, *s.responses)
