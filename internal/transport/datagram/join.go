@@ -6,7 +6,7 @@ import (
 )
 
 // A join is: kind, lane, the ticket's size in 2 bytes, the client's nonce, the ticket, and zeros.
-// An accept has the same size: a header, whose packet limit is not 0 if the node answers probes,
+// An accept has the same size: a header, whose size field is not 0 if the node answers probes,
 // both nonces, and the encryption of a greeting and zeros.
 // A refusal is: kind, the reason, 2 zeros, and the client's nonce. A reset is the header of a packet, with its own kind.
 const (
@@ -94,7 +94,7 @@ func openAccept(packet, secret []byte) (opened *clientSession, frames []byte) {
 	if !isValid {
 		return nil, nil
 	}
-	if getPacketLimit(packet) != 0 {
+	if getSizeField(packet) != 0 {
 		opened.mtu.packetBytes = len(packet)
 	}
 	return opened, payload[:measureFrames(payload)]

@@ -12,9 +12,11 @@ import (
 
 // Every packet starts with a header in the clear:
 //
-//	0 kind   1 lane   2 packet limit   4 session index   8 session check   12 sequence number
+//	0 kind   1 lane   2 size field   4 session index   8 session check   12 sequence number
+//
+// A client's size field is its packet limit, or 0. That of kindResponses counts the bytes that end the previous packet's frame.
 const (
-	laneOffset, limitOffset, sessionOffset, sequenceOffset = 1, 2, 4, 12
+	laneOffset, sizeOffset, sessionOffset, sequenceOffset = 1, 2, 4, 12
 
 	headerBytes   = 16
 	tagBytes      = 16
@@ -71,10 +73,10 @@ func getSessionID(packet []byte) sessionID {
 	return sessionID(binary.BigEndian.Uint64(packet[sessionOffset:]))
 }
 
-func getPacketLimit(packet []byte) int { return int(binary.BigEndian.Uint16(packet[limitOffset:])) }
+func getSizeField(packet []byte) int { return int(binary.BigEndian.Uint16(packet[sizeOffset:])) }
 
-func setPacketLimit(packet []byte, byteCount int) {
-	binary.BigEndian.PutUint16(packet[limitOffset:], uint16(byteCount))
+func setSizeField(packet []byte, byteCount int) {
+	binary.BigEndian.PutUint16(packet[sizeOffset:], uint16(byteCount))
 }
 
 func appendHeader(buffer []byte, packetKind kind, packetLane lane, id sessionID, sequence uint32) []byte {

@@ -15,7 +15,15 @@ type fragment struct {
 	payload  []byte
 }
 
-// reassembly holds the fragments of incomplete responses, in the order of their sequence numbers.
+// getOrder sorts by sequence number. A packet can have the end of one response before the start of another.
+func (f fragment) getOrder() uint64 {
+	if f.isStart {
+		return 2*uint64(f.sequence) + 1
+	}
+	return 2 * uint64(f.sequence)
+}
+
+// reassembly holds the fragments of incomplete responses, sorted by getOrder.
 type reassembly []fragment
 
 func (r *reassembly) dropOldFragments(highestSequence uint32) {
@@ -26,7 +34,7 @@ func (r *reassembly) dropOldFragments(highestSequence uint32) {
 
 // addFragment takes a fragment that is no duplicate, and returns the frame that it completes, or nil.
 func (r *reassembly) addFragment(added fragment) (whole []byte) {
-	start, _ := slices.BinarySearchFunc(*r, added, func(a, b fragment) int { return cmp.Compare(a.sequence, b.sequence) })
+	start, _ := slices.BinarySearchFunc(*r, added, func(a, b fragment) int { return cmp.Compare(a.getOrder(), b.getOrder()) })
 	*r = slices.Insert(*r, start, added)
 	continuesPrevious := func(index int) bool {
 		return index > 0 && index < len(*r) && !(*r)[index].isStart && (*r)[index].sequence == (*r)[index-1].sequence+1

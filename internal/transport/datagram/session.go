@@ -26,9 +26,9 @@ type session struct {
 	// sent holds the last sequence number of each lane, and windows those received.
 	sent      [requestLaneCount]uint32
 	iv, nonce [ivBytes]byte
-	// packetBytes bounds the packets that this side sends, and their headers have statedLimit as the packet limit.
-	packetBytes, statedLimit int32
-	windows                  [requestLaneCount]replayWindow
+	// packetBytes bounds the packets that this side sends, and their headers have sizeField.
+	packetBytes, sizeField int32
+	windows                [requestLaneCount]replayWindow
 }
 
 // deriveSession derives the key from the ticket's secret and the clear part of an accept, which has both sides' nonces.
@@ -72,7 +72,7 @@ func (s *session) appendPacket(buffer []byte, packetKind kind, packetLane lane, 
 	s.sent[packetLane]++
 	start := len(buffer)
 	buffer = appendHeader(buffer, packetKind, packetLane, s.id, s.sent[packetLane])
-	setPacketLimit(buffer[start:], int(s.statedLimit))
+	setSizeField(buffer[start:], int(s.sizeField))
 	return s.seal(buffer, start, payload, paddedBytes)
 }
 
@@ -95,6 +95,22 @@ func (s *session) appendFrames(buffer []byte, packetKind kind, packetLane lane, 
 		}
 		frames = frames[end:]
 	}
+	return buffer
+}
+
+// appendSplitFrames is appendFrames for responses, but fills each packet. Only a client that states a packet limit accepts that.
+func (s *session) appendSplitFrames(buffer, frames []byte) []byte {
+	for start, frameEnd, capacity := 0, 0, int(s.packetBytes)-overheadBytes; start < len(frames); start += capacity {
+		for frameEnd < start {
+			frameEnd += frame.HeaderBytes + int(binary.BigEndian.Uint32(frames[frameEnd:]))
+		}
+		end, packetKind := min(start+capacity, len(frames)), kindResponses
+		if s.sizeField = int32(frameEnd - start); frameEnd >= end {
+			packetKind, s.sizeField = kindContinuation, 0
+		}
+		buffer = s.appendPacket(buffer, packetKind, laneResponses, frames[start:end], 0)
+	}
+	s.sizeField = 0
 	return buffer
 }
 
@@ -128,12 +144,25 @@ func (s *clientSession) openResponses(packet []byte) (frames []byte, isValid boo
 	if !isValid {
 		return nil, false
 	}
-	sequence, isStart := binary.BigEndian.Uint32(packet[sequenceOffset:]), kind(packet[0]) == kindResponses
-	s.reassembly.dropOldFragments(s.windows[laneResponses].highest)
-	if isStart {
-		if end := measureFrames(payload); end > 0 {
-			return payload[:end], true
-		}
+	sequence, headBytes := binary.BigEndian.Uint32(packet[sequenceOffset:]), len(payload)
+	if kind(packet[0]) == kindResponses {
+		headBytes = min(getSizeField(packet), headBytes)
 	}
-	return s.reassembly.addFragment(fragment{sequence, isStart, slices.Clone(payload)}), true
+	s.reassembly.dropOldFragments(s.windows[laneResponses].highest)
+	head, rest := payload[:headBytes], payload[headBytes:]
+	wholeBytes := measureFrames(rest)
+	frames = rest[:wholeBytes:wholeBytes]
+	// The tail is added first, so that it separates head from the next packet's.
+	if tail := rest[wholeBytes:]; len(tail) > 0 && !isPadding(tail) {
+		frames = append(frames, s.reassembly.addFragment(fragment{sequence, true, slices.Clone(tail)})...)
+	}
+	if len(head) > 0 {
+		frames = append(s.reassembly.addFragment(fragment{sequence, false, slices.Clone(head)}), frames...)
+	}
+	return frames, true
+}
+
+// isPadding reports whether data starts with an empty frame.
+func isPadding(data []byte) bool {
+	return len(data) >= frame.HeaderBytes && binary.BigEndian.Uint32(data) == 0
 }

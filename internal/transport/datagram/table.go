@@ -75,6 +75,8 @@ type NodeSession[Identity any] struct {
 	responses *[]byte
 	group     responseGroup
 	isPending bool
+	// splitsFrames is set once the client has stated a packet limit.
+	splitsFrames bool
 }
 
 // Table holds the sessions of one event loop of a node. It is not safe for concurrent use.
@@ -148,8 +150,8 @@ func (t *Table[Identity]) handleRequests(packet []byte, source netip.AddrPort, n
 			return nil, nil
 		case !isClose && (!s.isPending || t.activate(s)):
 			s.usedAt = now
-			if limit := getPacketLimit(packet); limit != 0 {
-				s.packetBytes = int32(min(max(limit, minPacketBytes), MaxPacketBytes))
+			if limit := getSizeField(packet); limit != 0 {
+				s.packetBytes, s.splitsFrames = int32(min(max(limit, minPacketBytes), MaxPacketBytes)), true
 			}
 			if kind(packet[0]) == kindProbe {
 				if t.mayAnswer(now) {
@@ -226,7 +228,7 @@ func (t *Table[Identity]) acceptJoin(join []byte, grant Grant[Identity], source 
 	id, start := sessionID(index)<<32|sessionID(binary.BigEndian.Uint32(random[:])), len(output.data)
 	output.data = append(appendHeader(output.data, kindAccept, 0, id, 0), join[joinNonceOffset:joinHeaderBytes]...)
 	output.data = append(output.data, random[4:]...)
-	setPacketLimit(output.data[start:], MaxPacketBytes)
+	setSizeField(output.data[start:], MaxPacketBytes)
 	t.lastSerial++
 	s := &NodeSession[Identity]{
 		ID: sessionConnectionBit | host.Connection(t.lastSerial)<<32 | host.Connection(index), Identity: grant.Identity, Address: source,
@@ -335,7 +337,11 @@ func (t *Table[Identity]) AppendResponses(now, minHold time.Duration, output *Ba
 		if isDue := s.group.takeIfDue(now, s.usedAt, minHold); !isDue {
 			return false
 		}
-		output.data = s.appendFrames(output.data, kindResponses, laneResponses, *s.responses)
+		if s.splitsFrames {
+			output.data = s.appendSplitFrames(output.data, *s.responses)
+		} else {
+			output.data = s.appendFrames(output.data, kindResponses, laneResponses, *s.responses)
+		}
 		output.endRun(int(s.packetBytes), s.Address)
 		bufferpool.Release(s.responses)
 		if s.responses = nil; output.IsFull() {
