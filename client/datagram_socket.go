@@ -49,7 +49,7 @@ func (d *driver) openDatagramSockets(targets []netip.AddrPort) {
 			s.stopReading = d.poller.loops.AddSource(d.loopIndex, s)
 		} else {
 			s.stopReading = func() { _ = socket.Close() }
-			go socket.ReceiveUntilClosed(func(packet []byte, _ netip.AddrPort) { s.handlePacket(packet, nil) })
+			go socket.ReceiveUntilClosed(func(packet []byte, _ netip.AddrPort, _ netip.Addr) { s.handlePacket(packet, nil) })
 		}
 	}
 }
@@ -112,7 +112,7 @@ func (s *datagramSocket) GetDescriptor() int { return s.socket.Load().GetDescrip
 
 // ReadInput implements eventloop.Source.
 func (s *datagramSocket) ReadInput(reading *eventloop.Reading) (hasMoreInput bool) {
-	return s.socket.Load().Receive(func(packet []byte, _ netip.AddrPort) { s.handlePacket(packet, reading) })
+	return s.socket.Load().Receive(func(packet []byte, _ netip.AddrPort, _ netip.Addr) { s.handlePacket(packet, reading) })
 }
 
 // Close implements eventloop.Source.

@@ -148,11 +148,12 @@ func (r *datagramSource) ReadInput(reading *eventloop.Reading) (hasMoreInput boo
 	return hasMoreInput
 }
 
-func (r *datagramSource) handlePacket(packet []byte, source netip.AddrPort) {
+func (r *datagramSource) handlePacket(packet []byte, source netip.AddrPort, localIP netip.Addr) {
 	d, in := r.owner, r.collected
 	if keyID, isHeartbeat := datagram.ParseHeartbeat(packet); isHeartbeat && d.server.receiveHeartbeat(packet, keyID) {
 		return
 	}
+	d.output.LocalIP = localIP
 	session, frames := d.table.HandlePacket(packet, source, r.now, &d.output)
 	if len(frames) == 0 {
 		return

@@ -103,6 +103,9 @@ func fillRandom(random io.Reader, data []byte) {
 
 // Batch collects packets for few system calls. The zero value is empty.
 type Batch struct {
+	// LocalIP is that of each Run that is added.
+	LocalIP netip.Addr
+
 	data []byte
 	runs []batchRun
 }
@@ -110,6 +113,7 @@ type Batch struct {
 type batchRun struct {
 	end, packetBytes int
 	destination      netip.AddrPort
+	localIP          netip.Addr
 }
 
 // Run holds packets for one destination. All but the last have PacketBytes, so that the kernel can handle them as one.
@@ -117,6 +121,8 @@ type Run struct {
 	Packets     []byte
 	PacketBytes int
 	Destination netip.AddrPort
+	// LocalIP, if valid, is the source address. Otherwise the route selects one, whose packets a client may not accept.
+	LocalIP netip.Addr
 }
 
 // Split yields each packet.
@@ -124,7 +130,7 @@ func (r Run) Split() iter.Seq[[]byte] { return slices.Chunk(r.Packets, r.PacketB
 
 // endRun makes a Run of what has been appended to b.data since the last call.
 func (b *Batch) endRun(packetBytes int, destination netip.AddrPort) {
-	b.runs = append(b.runs, batchRun{len(b.data), packetBytes, destination})
+	b.runs = append(b.runs, batchRun{len(b.data), packetBytes, destination, b.LocalIP})
 }
 
 // IsFull reports whether the Batch should be sent now, while it is cached.
@@ -136,7 +142,7 @@ func (b *Batch) TakeRuns() iter.Seq[Run] {
 		data, runs, start := b.data, b.runs, 0
 		b.data, b.runs = data[:0], runs[:0]
 		for _, run := range runs {
-			if run.end > start && !yield(Run{data[start:run.end], run.packetBytes, run.destination}) {
+			if run.end > start && !yield(Run{data[start:run.end], run.packetBytes, run.destination, run.localIP}) {
 				return
 			}
 			start = run.end

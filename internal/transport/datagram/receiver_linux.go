@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -105,12 +106,18 @@ func (s *Socket) receiveMessages() *receiver {
 func (s *Socket) deliverPackets(r *receiver, handle Handler) {
 	for index := range r.count {
 		header, m := &r.headers[index], &r.messages[index]
-		packetBytes := header.byteCount
-		if header.Controllen > 0 {
-			packetBytes = binary.NativeEndian.Uint32(m.control.data[:])
+		packetBytes, localIP := header.byteCount, netip.Addr{}
+		switch control := &m.control[0]; {
+		case header.Controllen == 0:
+		case control.Level == unix.SOL_UDP:
+			packetBytes = binary.NativeEndian.Uint32(control.data[:])
+		case control.Level == unix.IPPROTO_IP:
+			localIP = netip.AddrFrom4([4]byte(control.data[localIPv4Offset:]))
+		default:
+			localIP = netip.AddrFrom16([16]byte(control.data[:]))
 		}
 		for packet := range slices.Chunk(r.buffers[index][:header.byteCount], max(int(packetBytes), 1)) {
-			handle(packet, m.address.decode())
+			handle(packet, m.address.decode(), localIP)
 		}
 		*header = m.newHeader(r.buffers[index])
 	}

@@ -2,7 +2,6 @@ package datagram
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"slices"
 	"sync"
 
@@ -55,20 +54,26 @@ func (s *Socket) addRun(messages *sender, run Run) {
 		if messages.count == maxMessageCount {
 			s.sendMessages(messages)
 		}
-		messages.addMessage(data, run.PacketBytes, run.Destination)
+		messages.addMessage(data, run)
 	}
 }
 
-func (b *sender) addMessage(data []byte, packetBytes int, destination netip.AddrPort) {
+func (b *sender) addMessage(data []byte, run Run) {
 	header, m := &b.headers[b.count], &b.messages[b.count]
 	b.count++
 	*header = m.newHeader(data)
-	header.Namelen, header.Controllen = m.address.encode(destination), 0
-	if len(data) > packetBytes {
-		m.control.Level, m.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
-		m.control.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(m.control.data[:], uint16(packetBytes))
-		header.SetControllen(unix.CmsgSpace(2))
+	header.Namelen, header.Controllen = m.address.encode(run.Destination), 0
+	var option [unix.SizeofInet6Pktinfo]byte
+	switch ip := run.LocalIP.As16(); { // The interface's index stays 0.
+	case run.LocalIP.Is4():
+		copy(option[localIPv4Offset:], ip[12:])
+		m.addControl(header, unix.IPPROTO_IP, unix.IP_PKTINFO, option[:unix.SizeofInet4Pktinfo])
+	case run.LocalIP.Is6():
+		copy(option[:], ip[:])
+		m.addControl(header, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, option[:])
+	}
+	if len(data) > run.PacketBytes {
+		m.addControl(header, unix.SOL_UDP, unix.UDP_SEGMENT, binary.NativeEndian.AppendUint16(option[:0], uint16(run.PacketBytes)))
 	}
 }
 

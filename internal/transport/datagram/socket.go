@@ -13,5 +13,6 @@ type SocketConfig struct {
 	HandleClosedPort func(quoted []byte)
 }
 
-// Handler receives a packet, which it may overwrite, and which is valid only during the call.
-type Handler func(packet []byte, source netip.AddrPort)
+// Handler receives a packet, which it may overwrite, and which is valid only during the call. localIP is the packet's
+// destination if the socket is a node's and has a wildcard address, and is otherwise invalid.
+type Handler func(packet []byte, source netip.AddrPort, localIP netip.Addr)

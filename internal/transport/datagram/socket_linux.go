@@ -115,6 +115,10 @@ func (s *Socket) setOptions(config SocketConfig) {
 		_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1)
 		_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 		s.receivers = &coalescedReceivers
+	} else if local := s.conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr(); local == netip.IPv4Unspecified() {
+		_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	} else if local == netip.IPv6Unspecified() { // It also reports the mapped addresses of IPv4.
+		_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
 	}
 	_, err := unix.GetsockoptInt(s.descriptor, unix.IPPROTO_UDP, unix.UDP_SEGMENT)
 	s.canSegment.Store(err == nil)
@@ -170,12 +174,26 @@ func (s *Socket) transferMessages(systemCall uintptr, headers []messageHeader) (
 // message holds what a messageHeader points to.
 type message struct {
 	vector unix.Iovec
-	// control is UDP_SEGMENT or UDP_GRO, with the size of each packet in a message of several.
-	control struct {
-		unix.Cmsghdr
-		data [8]byte
-	}
+	// control holds the size of each packet in a message of several, and the local address. A socket receives only one of them.
+	control [2]controlMessage
 	address socketAddress
+}
+
+// localIPv4Offset is that of ipi_spec_dst in struct in_pktinfo. struct in6_pktinfo starts with its address.
+const localIPv4Offset = 4
+
+// controlMessage has room for UDP_SEGMENT, UDP_GRO, IP_PKTINFO or IPV6_PKTINFO.
+type controlMessage struct {
+	unix.Cmsghdr
+	data [24]byte
+}
+
+// addControl appends a control message with data to header, which is that of m.
+func (m *message) addControl(header *messageHeader, level, option int32, data []byte) {
+	added := (*controlMessage)(unsafe.Add(unsafe.Pointer(&m.control), header.Controllen))
+	added.Level, added.Type = level, option
+	added.SetLen(unix.CmsgLen(copy(added.data[:], data)))
+	header.SetControllen(int(header.Controllen) + unix.CmsgSpace(len(data)))
 }
 
 // newHeader returns a header for data, with the whole address and the whole control buffer.

@@ -70,6 +70,8 @@ type NodeSession[Identity any] struct {
 	CountedPeriod int64
 
 	session
+	// localIP is the Batch.LocalIP of the accept.
+	localIP           netip.Addr
 	usedAt, expiresAt time.Duration
 	// responses, which bufferpool lends, is nil unless frames wait for AppendResponses.
 	responses *[]byte
@@ -124,6 +126,7 @@ func (t *Table[Identity]) Find(id host.Connection) *NodeSession[Identity] {
 
 // HandlePacket may overwrite packet. It returns the request frames in it with their session, or nil.
 // It adds at most one answer to output, which is no larger than packet, unless that is an authentic probe.
+// output.LocalIP must be that of packet.
 func (t *Table[Identity]) HandlePacket(packet []byte, source netip.AddrPort, now time.Duration, output *Batch) (*NodeSession[Identity], []byte) {
 	if len(packet) >= overheadBytes {
 		switch kind(packet[0]) {
@@ -232,7 +235,7 @@ func (t *Table[Identity]) acceptJoin(join []byte, grant Grant[Identity], source 
 	t.lastSerial++
 	s := &NodeSession[Identity]{
 		ID: sessionConnectionBit | host.Connection(t.lastSerial)<<32 | host.Connection(index), Identity: grant.Identity, Address: source,
-		session: deriveSession(grant.Secret, output.data[start:], len(join)), usedAt: now, expiresAt: now + grant.Lifetime, isPending: true,
+		localIP: output.LocalIP, session: deriveSession(grant.Secret, output.data[start:], len(join)), usedAt: now, expiresAt: now + grant.Lifetime, isPending: true,
 	}
 	output.data = s.seal(output.data, start, frame.AppendMessage(nil, &api.Response{Greeting: t.gate.GetGreeting()}), len(join))
 	output.endRun(MaxPacketBytes, source)
@@ -342,6 +345,7 @@ func (t *Table[Identity]) AppendResponses(now, minHold time.Duration, output *Ba
 		} else {
 			output.data = s.appendFrames(output.data, kindResponses, laneResponses, *s.responses)
 		}
+		output.LocalIP = s.localIP
 		output.endRun(int(s.packetBytes), s.Address)
 		bufferpool.Release(s.responses)
 		if s.responses = nil; output.IsFull() {

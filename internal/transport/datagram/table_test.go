@@ -280,3 +280,16 @@ func FuzzAuthenticPayload(f *testing.F) {
 		}
 	})
 }
+
+func TestSessionAnswersFromTheAddressOfItsJoin(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n, localIP := c.nodes[0], netip.MustParseAddr("127.0.0.3")
+	output := Batch{LocalIP: localIP}
+	n.table.HandlePacket(c.findSent(kindJoin), clientAddress, c.now, &output)
+	output.LocalIP = netip.MustParseAddr("127.0.0.4") // Another client's packet has arrived.
+	n.table.QueueResponses(n.table.slots[1].ID, frame.AppendMessage(nil, &api.Response{CallId: 1}))
+	n.table.AppendResponses(c.now, 0, &output, nil)
+	if runs := slices.Collect(output.TakeRuns()); len(runs) != 2 || runs[0].LocalIP != localIP || runs[1].LocalIP != localIP {
+		t.Errorf("the runs are %v, expected an accept and a response from %v", runs, localIP)
+	}
+}
