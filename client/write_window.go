@@ -29,6 +29,11 @@ const (
 	// Reads are then held for the excess, up to maxCongestedWindow. See journal/target-size.md.
 	congestedQueueDelay = 8 * time.Millisecond
 	maxCongestedWindow  = 200 * time.Millisecond
+	// That alone needs a long queue, and oscillates. So they are also held for meanExcessFactor times the moving average of
+	// the excess over meanExcessTime, in which a sample counts with at most maxAveragedExcess. See journal/packet-rate.md.
+	meanExcessFactor  = 3
+	meanExcessTime    = time.Second
+	maxAveragedExcess = 16 * time.Millisecond
 )
 
 // writeWindow lets the concurrent requests of a connection share a write, and so their responses, while requests queue
@@ -48,6 +53,8 @@ type writeWindow struct {
 	minReadLatency, minWriteLatency time.Duration
 	// previousQueueDelay is the sample before queueDelay.
 	previousQueueDelay time.Duration
+	// meanExcess is the moving average of getExcessDelay, up to averagedAt.
+	meanExcess, averagedAt time.Duration
 }
 
 // trackedRequest is a request that a node answers as soon as it can. The zero value stands for none.
@@ -79,12 +86,16 @@ func (w *writeWindow) getDelay(now time.Duration) time.Duration {
 	return max(w.writtenAt+max(window, w.getCongestedWindow())-now, 0)
 }
 
-// getCongestedWindow needs two samples, so that a single stall, such as a failover, delays no later read.
 func (w *writeWindow) getCongestedWindow() time.Duration {
 	if w.queuedCount >= maxHeldCount || w.remainingWriteCount == 0 || w.hasQueuedWrite {
 		return 0
 	}
-	return min(min(w.queueDelay, w.previousQueueDelay)-congestedQueueDelay, maxCongestedWindow)
+	return min(w.getExcessDelay()+meanExcessFactor*w.meanExcess, maxCongestedWindow)
+}
+
+// getExcessDelay needs two samples, so that a single stall, such as a failover, delays no later read.
+func (w *writeWindow) getExcessDelay() time.Duration {
+	return max(min(w.queueDelay, w.previousQueueDelay)-congestedQueueDelay, 0)
 }
 
 func (w *writeWindow) observeWrite(now time.Duration) {
@@ -114,5 +125,7 @@ func (w *writeWindow) observeResponse(response *api.Response, now time.Duration)
 			*minLatency = latency
 		}
 		w.previousQueueDelay, w.queueDelay = w.queueDelay, latency-*minLatency-toleratedQueueDelay
+		w.meanExcess += (min(w.getExcessDelay(), maxAveragedExcess) - w.meanExcess) * min(now-w.averagedAt, meanExcessTime) / meanExcessTime
+		w.averagedAt = now
 	}
 }

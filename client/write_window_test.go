@@ -142,8 +142,35 @@ func TestWindowHoldsReadsForALastingQueueDelay(t *testing.T) {
 		for _, operation := range test.queued {
 			w.queue(&api.Request{Operation: operation})
 		}
+		w.meanExcess = 0
 		if delay := w.getDelay(w.now); delay != test.expectedDelay {
 			t.Errorf("%s: delay %v, expected %v", name, delay, test.expectedDelay)
+		}
+	}
+}
+
+func TestWindowFollowsTheMeanExcessOnlyOverSeconds(t *testing.T) {
+	const get, excess = api.Operation_OPERATION_GET, 10 * time.Millisecond
+	const slow = congestedQueueDelay + excess
+	w := &windowTest{}
+	w.exchange(get, api.Status_STATUS_OK, testMinLatency)
+	for _, step := range []struct {
+		queueDelay, duration, minWindow, maxWindow time.Duration
+	}{
+		{congestedQueueDelay, 5 * time.Second, 0, 0},
+		{time.Second, time.Second, 0, 0}, // A single stall.
+		{0, time.Second, 0, 0},
+		{slow, 50 * time.Millisecond, excess, excess + 2*time.Millisecond},
+		{slow, 5 * time.Second, meanExcessFactor * excess, (1 + meanExcessFactor) * excess},
+		{0, 50 * time.Millisecond, (meanExcessFactor - 1) * excess, meanExcessFactor * excess},
+		{0, 5 * time.Second, 0, time.Millisecond},
+	} {
+		for end := w.now + step.duration; w.now < end; w.now += time.Millisecond {
+			w.exchange(get, api.Status_STATUS_OK, testMinLatency+toleratedQueueDelay+step.queueDelay)
+		}
+		w.remainingWriteCount = concurrentWriteCount
+		if window := w.getCongestedWindow(); window < step.minWindow || window > step.maxWindow {
+			t.Errorf("%+v: the window is %v", step, window)
 		}
 	}
 }
