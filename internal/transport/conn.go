@@ -74,6 +74,18 @@ func (c *Conn) encrypt(records, plaintext []byte) ([]byte, error) {
 	return records, err
 }
 
+// getOverheadBytes returns what encrypt adds to the plaintext of one record.
+func (c *Conn) getOverheadBytes() int {
+	switch {
+	case c.joined != nil:
+		return joinedOverheadBytes
+	case c.secure != nil:
+		return recordOverheadBytes
+	default:
+		return 0
+	}
+}
+
 // socket is a TCP socket that the Go runtime polls, until detach hands it to an event loop.
 type socket struct {
 	net.Conn

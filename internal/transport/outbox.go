@@ -20,7 +20,7 @@ var clockOrigin = time.Now()
 type Outbox struct {
 	// MaxBytes, if positive, is the unsent output at which the outbox is full.
 	MaxBytes int
-	// Pacer, if set, may delay a transmission. The mutex guards its state.
+	// Pacer, if set, may hold back a partial packet. The mutex guards its state.
 	Pacer *Pacer
 	// SendDelay, if set, gets samples of the time from AddMessage to the write.
 	SendDelay *latency.Stage
@@ -32,6 +32,9 @@ type Outbox struct {
 	queued *[]byte
 	// sampledAt, unless it is 0, is the time since clockOrigin at which a sampled message entered queued.
 	sampledAt time.Duration
+	// releaseTimer, which can be nil, transmits what Pacer has held back. isHolding is set while it runs.
+	releaseTimer *time.Timer
+	isHolding    bool
 	// writingBytes is the size of the buffer that the writer holds.
 	writingBytes int
 	// hasWriter is set while one goroutine has the right to write, and for good once the stream has ended.
@@ -101,6 +104,13 @@ func (o *Outbox) MoveFrames(target *Outbox) {
 // GetBatchNumber returns a counter. While it keeps that value, no frame that was added after the call has been written.
 func (o *Outbox) GetBatchNumber() uint64 { return o.batchNumber.Load() }
 
+// GetWriteInterval returns the time for which Pacer now holds a partial packet.
+func (o *Outbox) GetWriteInterval() time.Duration {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.Pacer.writeInterval
+}
+
 // GetUnsentBytes returns the size of the frames that the socket has not accepted yet.
 func (o *Outbox) GetUnsentBytes() int {
 	o.mutex.Lock()
@@ -119,11 +129,11 @@ func (o *Outbox) isFullLocked() bool {
 	return o.MaxBytes > 0 && o.queued != nil && o.getUnsentBytesLocked() >= o.MaxBytes
 }
 
-// prepareQueueLocked makes room for byteCount bytes, and reports whether no goroutine is yet bound to write them.
+// prepareQueueLocked makes room for byteCount bytes, and reports whether they need a transmission to which no goroutine is bound.
 func (o *Outbox) prepareQueueLocked(byteCount int) bool {
 	if o.queued != nil {
 		o.queued = bufferpool.Grow(o.queued, byteCount)
-		return false
+		return o.isHolding && !o.hasWriter && o.Pacer.fillsPacket(len(*o.queued)+byteCount+o.conn.getOverheadBytes())
 	}
 	o.queued = bufferpool.Take(byteCount)
 	return !o.hasWriter
@@ -144,22 +154,6 @@ func (o *Outbox) Transmit() {
 		o.mutex.Unlock()
 		return
 	}
-	if o.Pacer != nil && o.queued != nil && len(*o.queued) < maxPacedBytes {
-		if delay := o.Pacer.scheduleWrite(time.Now(), &o.conn.socket); delay > 0 {
-			o.hasWriter = true
-			o.mutex.Unlock()
-			time.AfterFunc(delay, func() {
-				o.mutex.Lock()
-				o.writeQueue()
-			})
-			return
-		}
-	}
-	o.writeQueue()
-}
-
-// writeQueue unlocks the mutex, and makes the caller the writer.
-func (o *Outbox) writeQueue() {
 	buffer, isEnd := o.takeQueue()
 	writtenBytes := 0
 	if buffer != nil {
@@ -174,16 +168,17 @@ func (o *Outbox) writeQueue() {
 	}
 }
 
-// takeQueue unlocks the mutex, and hands the writer the queued frames as they go on the wire.
+// takeQueue unlocks the mutex, and hands the writer the queued frames that are due, as they go on the wire.
 // Without any, the writer must end the stream if isEnd, and otherwise has lost the right to write.
 func (o *Outbox) takeQueue() (buffer *[]byte, isEnd bool) {
-	o.endSampleLocked()
-	o.batchNumber.Add(1)
-	buffer, o.queued, o.writingBytes = o.queued, nil, 0
+	buffer, o.writingBytes = o.takeDueBytesLocked(), 0
 	if buffer != nil {
+		o.endSampleLocked()
+		o.batchNumber.Add(1)
 		o.writingBytes = len(*buffer)
 	}
-	o.hasWriter, isEnd = buffer != nil || o.isFinished, buffer == nil && o.isFinished
+	isEnd = buffer == nil && o.queued == nil && o.isFinished
+	o.hasWriter = buffer != nil || isEnd
 	o.mutex.Unlock()
 	if buffer == nil || len(*buffer) == 0 || o.conn.secure == nil && o.conn.joined == nil {
 		return buffer, isEnd
@@ -197,6 +192,32 @@ func (o *Outbox) takeQueue() (buffer *[]byte, isEnd bool) {
 		return nil, false
 	}
 	return records, false
+}
+
+// takeDueBytesLocked removes and returns the start of queued that Pacer permits, or nil. It can end within a frame.
+func (o *Outbox) takeDueBytesLocked() (due *[]byte) {
+	if o.Pacer == nil || o.queued == nil {
+		due, o.queued = o.queued, nil
+		return due
+	}
+	byteCount, delay := o.Pacer.scheduleWrite(time.Now(), len(*o.queued), o.conn.getOverheadBytes(), &o.conn.socket)
+	switch {
+	case byteCount == len(*o.queued):
+		due, o.queued = o.queued, nil
+	case byteCount > 0:
+		due, o.queued = o.queued, bufferpool.Take(o.Pacer.segmentBytes)
+		*due, *o.queued = (*due)[:byteCount], append(*o.queued, (*due)[byteCount:]...)
+	}
+	wasHolding := o.isHolding
+	switch o.isHolding = o.queued != nil; {
+	case o.isHolding && o.releaseTimer == nil:
+		o.releaseTimer = time.AfterFunc(delay, o.Transmit)
+	case o.isHolding:
+		o.releaseTimer.Reset(delay)
+	case wasHolding:
+		o.releaseTimer.Stop()
+	}
+	return due
 }
 
 func (o *Outbox) endSampleLocked() {

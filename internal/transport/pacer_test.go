@@ -1,9 +1,13 @@
 package transport
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"net"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -17,6 +21,8 @@ func (p *fixedPath) measurePath() pathState {
 	return p.state
 }
 
+const testSegmentBytes = 1448
+
 func TestPacerBatchesOnlyWhilePacketsQueue(t *testing.T) {
 	const frameCount = 1000
 	for name, test := range map[string]struct {
@@ -24,20 +30,18 @@ func TestPacerBatchesOnlyWhilePacketsQueue(t *testing.T) {
 		frameGap                                time.Duration
 		expectedWriteCount, expectedSampleCount int
 	}{
-		"no queue":                {pathState{time.Millisecond, 50}, time.Millisecond, frameCount, 20},
-		"delayed acknowledgement": {pathState{40 * time.Millisecond, 1}, time.Millisecond, frameCount, 20},
-		"rare frames":             {pathState{time.Second, 5}, maxWriteInterval, frameCount, 0},
-		"short queue":             {pathState{30 * time.Millisecond, 3}, time.Millisecond / 2, 38, 37},
-		"long queue":              {pathState{3 * time.Second, 30}, time.Millisecond / 2, 12, 11},
+		"no queue":                {pathState{time.Millisecond, 50, testSegmentBytes}, time.Millisecond, frameCount, 20},
+		"delayed acknowledgement": {pathState{40 * time.Millisecond, 1, testSegmentBytes}, time.Millisecond, frameCount, 20},
+		"rare frames":             {pathState{time.Second, 5, testSegmentBytes}, maxWriteInterval, frameCount, 0},
+		"short queue":             {pathState{30 * time.Millisecond, 3, testSegmentBytes}, time.Millisecond / 2, 22, 22},
+		"long queue":              {pathState{3 * time.Second, 30, testSegmentBytes}, time.Millisecond / 2, 11, 15},
 	} {
 		var pacer Pacer
-		var writeAt time.Time
 		path, now, writeCount := &fixedPath{state: test.path}, time.Now(), 0
 		for range frameCount {
-			if now = now.Add(test.frameGap); now.After(writeAt) {
-				writeAt = now.Add(pacer.scheduleWrite(now, path))
-				writeCount++
-			}
+			now = now.Add(test.frameGap)
+			byteCount, _ := pacer.scheduleWrite(now, 1, 0, path)
+			writeCount += byteCount
 		}
 		if writeCount != test.expectedWriteCount || path.sampleCount != test.expectedSampleCount {
 			t.Errorf("%s: %d writes and %d samples, expected %d and %d", name, writeCount, path.sampleCount, test.expectedWriteCount, test.expectedSampleCount)
@@ -45,31 +49,54 @@ func TestPacerBatchesOnlyWhilePacketsQueue(t *testing.T) {
 	}
 }
 
-func TestOneSampleOnlyDoublesOrHalvesTheInterval(t *testing.T) {
+func TestOneSampleAtMostDoublesTheIntervalAndOnlyTimeLowersIt(t *testing.T) {
 	var pacer Pacer
-	for index, step := range []struct{ unacknowledgedCount, expectedMilliseconds int }{
-		{1, 0}, {2, 1}, {2, 2}, {2, 4}, {2, 8}, {2, 16}, {2, 16}, {1, 8}, {0, 4}, {0, 2}, {0, 1}, {0, 0},
+	for index, step := range []struct{ unacknowledgedCount, ageMilliseconds, expectedMilliseconds int }{
+		{1, 50, 0}, {2, 50, 1}, {2, 1, 2}, {2, 2, 4}, {2, 4, 8}, {2, 8, 16}, {2, 16, 30}, {2, 30, 30}, {1, 30, 27}, {0, 100, 18}, {0, 300, 0},
 	} {
-		pacer.adjustInterval(pathState{32 * time.Millisecond, step.unacknowledgedCount})
+		pacer.adjustInterval(pathState{31 * time.Millisecond, step.unacknowledgedCount, 0}, time.Duration(step.ageMilliseconds)*time.Millisecond)
 		if expected := time.Duration(step.expectedMilliseconds) * time.Millisecond; pacer.writeInterval != expected {
 			t.Fatalf("sample %d: interval %v, expected %v", index, pacer.writeInterval, expected)
 		}
 	}
 }
 
-func TestFinishDeliversADelayedWriteInOrder(t *testing.T) {
-	local, remote := net.Pipe()
-	defer remote.Close()
-	writeAt := time.Now().Add(maxWriteInterval)
-	outbox := &Outbox{Pacer: &Pacer{writtenAt: writeAt}}
-	outbox.Attach(NewServerConn(local, nil))
-	for _, frame := range []string{"a", "b"} {
-		outbox.AddFrames([]byte(frame))
-		outbox.Transmit()
+func TestPacerReleasesOnlyFullPacketsEarly(t *testing.T) {
+	const payloadBytes = testSegmentBytes - recordOverheadBytes
+	now := time.Now()
+	for queuedBytes, expected := range map[int]int{
+		payloadBytes - 1: 0, payloadBytes: payloadBytes, 2000: payloadBytes, 3000: payloadBytes + testSegmentBytes, maxPacedBytes: maxPacedBytes,
+	} {
+		pacer := Pacer{writtenAt: now, sampledAt: now, writeInterval: time.Millisecond, segmentBytes: testSegmentBytes}
+		if byteCount, _ := pacer.scheduleWrite(now, queuedBytes, recordOverheadBytes, nil); byteCount != expected {
+			t.Errorf("%d of %d bytes are due, expected %d", byteCount, queuedBytes, expected)
+		}
 	}
-	outbox.Finish()
-	received, err := io.ReadAll(remote)
-	if remaining := time.Until(writeAt); err != nil || string(received) != "ab" || remaining > 0 {
-		t.Errorf("received %q and error %v with %v of the delay remaining, expected \"ab\" after the delay", received, err, remaining)
-	}
+}
+
+func TestOutboxWritesAFullPacketAtOnceAndTheRestAfterTheInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval = 10 * time.Millisecond
+		local, remote := net.Pipe()
+		start := time.Now()
+		outbox := &Outbox{Pacer: &Pacer{writtenAt: start, sampledAt: start, writeInterval: interval, segmentBytes: testSegmentBytes}}
+		outbox.Attach(NewServerConn(local, nil))
+		sent := bytes.Repeat([]byte("0123456"), 300)
+		for frames := range slices.Chunk(sent, 700) {
+			if outbox.AddFrames(frames) {
+				outbox.Transmit()
+			}
+		}
+		outbox.Finish()
+		for _, expected := range []struct {
+			data  []byte
+			delay time.Duration
+		}{{sent[:testSegmentBytes], 0}, {sent[testSegmentBytes:], interval}, {nil, interval}} {
+			received := make([]byte, len(sent))
+			byteCount, err := remote.Read(received)
+			if !bytes.Equal(received[:byteCount], expected.data) || time.Since(start) != expected.delay || errors.Is(err, io.EOF) != (byteCount == 0) {
+				t.Errorf("%d bytes and error %v after %v, expected %d after %v", byteCount, err, time.Since(start), len(expected.data), expected.delay)
+			}
+		}
+	})
 }

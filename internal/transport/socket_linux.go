@@ -75,8 +75,8 @@ func setTCPOption(socket syscall.RawConn, option, value int) error {
 // measurePath returns the zero pathState if the socket is closed, or is not TCP.
 func (s *socket) measurePath() (path pathState) {
 	measure := func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Rtt > info.Min_rtt {
-			path = pathState{time.Duration(info.Rtt-info.Min_rtt) * time.Microsecond, int(info.Unacked)}
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			path = pathState{time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond, int(info.Unacked), int(info.Snd_mss)}
 		}
 	}
 	s.mutex.Lock()
