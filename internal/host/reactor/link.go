@@ -67,7 +67,7 @@ func (s *Server) sendMessage(pending *effects, key linkKey, message host.Message
 	if target.output == nil {
 		s.openLinkLocked(pending, target, now)
 	}
-	s.linkCounter.countSend(target.lastSendAt, now)
+	s.linkCounter.countSend(target.lastSendAt, now, target.output)
 	target.lastSendAt = max(target.lastSendAt, now)
 	output := cmp.Or(target.substitute.getAcceptedOutput(), target.output)
 	isQueued, needsTransmit := output.AddMessage(message)
