@@ -39,6 +39,23 @@ func (r *Request) HasGeneratedKey() bool {
 // AnonymousSequenceBit is set in the sequence of an HTTP or gRPC write that has no identity of its caller.
 const AnonymousSequenceBit = 1 << 63
 
+// endedSessionClientBits is the upper half of the client ID of a RESOLVE that names an ended session.
+const endedSessionClientBits = 0xffffffff << 32
+
+// SetEndedSession makes a RESOLVE with an idempotency key final for the writes in the session with proof and token.
+// It puts them into the request ID, because an owner of release 0.4.0 rejects the session fields in a RESOLVE.
+func (r *Request) SetEndedSession(proof uint32, token uint64) {
+	r.ClientId, r.Sequence = endedSessionClientBits|uint64(proof), token
+}
+
+// GetEndedSession returns the arguments of SetEndedSession, or zeros.
+func (r *Request) GetEndedSession() (proof uint32, token uint64) {
+	if r.Operation != Operation_OPERATION_RESOLVE || r.ClientId < endedSessionClientBits {
+		return 0, 0
+	}
+	return uint32(r.ClientId), r.Sequence
+}
+
 // HasFence reports whether any condition is a fence.
 func (t *Transaction) HasFence() bool {
 	return slices.ContainsFunc(t.GetConditions(), func(condition *Condition) bool { return condition.GetFence() != nil })

@@ -34,9 +34,11 @@ type call struct {
 	callback     func(Result, error)
 	onResponse   func(*api.Response, error)
 	borrowsValue bool
-	// endedWrite is the write whose session checkEndedSession has found ended, or nil.
+	// endedWrite is the write that checkEndedSession has replaced by its RESOLVE, or nil.
 	endedWrite *api.Request
-	// hasEndedLease is true if endedWrite has ended a Lease.
+	// acquiresInEndedSession is true if the write acquires a lease that has ended with its session.
+	acquiresInEndedSession bool
+	// hasEndedLease is true if endReleasedHandles has ended a Lease.
 	hasEndedLease bool
 	// startedAt is the time on the driver's clock at which the RESOLVE of endedWrite started.
 	startedAt time.Duration
@@ -70,7 +72,8 @@ func (c *Client) newOperationCall(operation *Operation) *call {
 	current := c.newCall()
 	current.key, current.borrowsValue, current.err = operation.key, operation.borrowsValue, operation.fill(&current.request)
 	if operation.option.hasEndedSession || operation.option.sessionHandle.hasEnded() {
-		current.checkEndedSession()
+		request := &current.request
+		current.checkEndedSession(request.SessionKey, request.SessionToken, request.StartsTTL())
 	}
 	return current
 }
@@ -87,7 +90,7 @@ func (c *call) start() {
 			c.err = fmt.Errorf("%w: %w", ErrUnavailable, context.DeadlineExceeded)
 		}
 	}
-	if c.endedWrite != nil {
+	if c.endedWrite != nil || c.err != nil && !errors.Is(c.err, ErrInvalid) {
 		c.endReleasedHandles()
 	}
 	if c.err != nil {
@@ -106,8 +109,8 @@ func (c *call) HandleEnd(result clientcore.Result) {
 	if result.Err != nil && !c.coreCall.ReturnsOverload {
 		c.result.Err = clientcore.IncludeEarlierCalls(c.coreCall.Request, result)
 	}
-	if c.endedWrite != nil {
-		c.result.Err = convertResolution(c.endedWrite, c.result)
+	if c.endedWrite != nil || c.acquiresInEndedSession {
+		c.result.Err = c.convertResultInEndedSession()
 	}
 	if result.Response != nil && latency.ShouldSample() {
 		latency.ClientQueue.Add(c.coreCall.GetQueueDelay())
@@ -199,7 +202,7 @@ func (c *call) recycle() clientcore.Result {
 		key = nil
 	}
 	c.request = api.Request{}
-	c.request.Key, c.endedWrite, c.hasEndedLease = key, nil, false
+	c.request.Key, c.endedWrite, c.acquiresInEndedSession, c.hasEndedLease = key, nil, false, false
 	c.client, c.key, c.err, c.result, c.callback = nil, "", nil, clientcore.Result{}, nil
 	callPool.Put(c)
 	return result

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,23 +65,25 @@ func (s *Session) hasEnded() bool { return s != nil && s.Err() != nil }
 
 var errEndedSession = fmt.Errorf("%w: the session of the write has ended", ErrLeaseLost)
 
-// checkEndedSession keeps the write from applying in a session that has ended, which the owner of its key cannot tell.
-// An earlier call may have used its idempotency key, so the call then resolves that key instead.
-func (c *call) checkEndedSession() {
+// checkEndedSession keeps the write from applying in the ended session with key and token, which the owner of its key cannot
+// tell. An earlier call may have used its idempotency key, so the call then resolves that key first.
+// acquiresInEndedSession tells whether the write attaches a lease to an ended session.
+func (c *call) checkEndedSession(key []byte, token uint64, acquiresInEndedSession bool) {
 	request := c.coreCall.Request
 	switch {
 	case c.err != nil:
 	case len(request.IdempotencyKey) == 0:
-		c.endedWrite, c.err = request, errEndedSession
+		c.err = errEndedSession
 	default:
-		c.endedWrite, c.coreCall.Request = request, clientcore.NewKeyResolution(request)
-		c.coreCall.Request.ClusterId = request.ClusterId
+		c.endedWrite, c.coreCall.Request = request, clientcore.NewKeyResolution(request, key, token)
+		c.coreCall.Request.ClusterId, c.acquiresInEndedSession = request.ClusterId, acquiresInEndedSession
 	}
 }
 
-// endReleasedHandles ends the handles that endedWrite releases, as its start would. The caller holds the mutex.
+// endReleasedHandles ends the handles that the write releases, in place of the core, which does not start it now.
+// The caller holds the mutex.
 func (c *call) endReleasedHandles() {
-	c.startedAt, c.hasEndedLease = c.client.now, c.client.core.EndReleasedHandles(c.endedWrite)
+	c.startedAt, c.hasEndedLease = c.client.now, c.client.core.EndReleasedHandles(cmp.Or(c.endedWrite, c.coreCall.Request))
 	if c.coreCall.Timeout == 0 { // The end of a handle may cancel the caller's context, which then cannot end the call.
 		c.coreCall.Timeout = c.coreCall.CallerTimeout
 	}
@@ -90,7 +93,7 @@ func (c *call) endReleasedHandles() {
 // only it lets the owner reject the idempotency key of a different request.
 func (c *call) startReplay(result clientcore.Result) (isStarted bool) {
 	write := c.endedWrite
-	if !clientcore.IsReplayable(result.Response) || result.Err == nil && write.StartsTTL() {
+	if !clientcore.IsReplayable(result.Response) {
 		return false
 	}
 	c.endedWrite, c.coreCall.Request, write.ClusterId = nil, write, result.Response.ClusterId
@@ -104,15 +107,15 @@ func (c *call) startReplay(result clientcore.Result) (isStarted bool) {
 	return true
 }
 
-// convertResolution returns the error of write in an ended session, given the result of its RESOLVE.
-func convertResolution(write *api.Request, result clientcore.Result) error {
+// convertResultInEndedSession returns the error of the write, given the result of its RESOLVE or its replay.
+func (c *call) convertResultInEndedSession() error {
 	switch {
-	case errors.Is(result.Err, ErrNeverApplied):
+	case errors.Is(c.result.Err, ErrNeverApplied):
 		return errEndedSession
-	case result.Err == nil && write.StartsTTL():
-		return fmt.Errorf("%w, and the call with this idempotency key applied at version %d", errEndedSession, result.Response.Version)
+	case c.result.Err == nil && c.acquiresInEndedSession: // The owner may not have removed the lease yet.
+		return fmt.Errorf("%w, and the call with this idempotency key applied at version %d", errEndedSession, c.result.Response.Version)
 	default:
-		return result.Err
+		return c.result.Err
 	}
 }
 

@@ -200,3 +200,37 @@ func TestReleaseEndsEveryHandleOfItsLease(t *testing.T) {
 		}
 	}
 }
+
+func TestReleaseWithAnExpiredContextEndsItsHandle(t *testing.T) {
+	t.Parallel()
+	store := epochkvtest.Start(t).Client
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	for key, release := range map[string]func(*client.Lease) error{
+		"transaction": func(lease *client.Lease) error {
+			return getError(store.Commit(ctx, client.NewTransaction().Release(lease.Key(), lease.Token())))
+		},
+		"release": func(lease *client.Lease) error { return getError(store.ReleaseLease(ctx, lease.Key(), lease.Token())) },
+	} {
+		lease := expectSuccess(store.Lock(t.Context(), key, client.LeaseOptions{TTL: time.Hour}))(t)
+		expectError(t, release(lease), client.ErrUnavailable)
+		expectError(t, lease.Err(), client.ErrLeaseReleased)
+	}
+}
+
+func TestRepetitionInAnEndedSessionLosesOnlyAnAttachedLease(t *testing.T) {
+	t.Parallel()
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	session := expectSuccess(store.OpenSession(ctx, "host", client.LeaseOptions{TTL: time.Hour}))(t)
+	commit := func(key string, options client.LeaseOptions) error {
+		transaction := client.NewTransaction().Acquire(key, options).PutInSession(key+"worker", nil, session)
+		return getError(store.Commit(ctx, transaction, client.WithIdempotencyKey("once")))
+	}
+	own, attached := client.LeaseOptions{TTL: time.Hour}, client.LeaseOptions{Session: session}
+	expectError(t, commit("{own}", own), nil)
+	expectError(t, commit("{attached}", attached), nil)
+	expectError(t, session.Close(ctx), nil)
+	expectError(t, commit("{own}", own), nil)
+	expectError(t, commit("{attached}", attached), client.ErrLeaseLost)
+	expectError(t, commit("{own}", attached), client.ErrInvalid)
+}

@@ -15,10 +15,20 @@ import (
 type Transaction struct {
 	message api.Transaction
 	// clusterID is that of a session in the transaction, or 0.
-	clusterID uint64
-	sessions  []*Session
-	isInvalid bool
+	clusterID   uint64
+	attachments []attachment
+	isInvalid   bool
 }
+
+// attachment is an operation whose record ends with session.
+type attachment struct {
+	session   *Session
+	operation *api.TransactionOperation
+}
+
+func (a attachment) hasEnded() bool { return a.session.hasEnded() }
+
+func (a attachment) isEndedAcquisition() bool { return a.operation.IsAcquisition() && a.hasEnded() }
 
 // NewTransaction returns an empty Transaction.
 func NewTransaction() *Transaction { return &Transaction{} }
@@ -91,7 +101,7 @@ func (t *Transaction) attachLast(session *Session) *Transaction {
 	if session != nil {
 		t.getLast().SessionKey, t.getLast().SessionToken = []byte(session.Key()), session.Token()
 		t.getLast().SessionProof, t.clusterID = session.lease.core.GetSessionProof(), session.lease.ClusterID()
-		t.sessions = append(t.sessions, session)
+		t.attachments = append(t.attachments, attachment{session, t.getLast()})
 	}
 	return t
 }
@@ -148,8 +158,10 @@ func (c *Client) Commit(ctx context.Context, transaction *Transaction, options .
 	}
 	c.setOrder(request)
 	current := c.newCall()
-	if current.coreCall.Request = request; slices.ContainsFunc(transaction.sessions, (*Session).hasEnded) {
-		current.checkEndedSession()
+	current.coreCall.Request = request
+	if index := slices.IndexFunc(transaction.attachments, attachment.hasEnded); index >= 0 {
+		ended := transaction.attachments[index].operation
+		current.checkEndedSession(ended.SessionKey, ended.SessionToken, slices.ContainsFunc(transaction.attachments, attachment.isEndedAcquisition))
 	}
 	current.run(ctx)
 	end := current.recycle()

@@ -49,5 +49,5 @@ A record of 3 minutes on real processes, with faults, had no violation, now with
 
 ## Cost
 
-A swap with a permit is rejected after another caller's failed swap, now [only once](bugs/ordered-commands-starve.md). Before that limit, eight gRPC callers that incremented one counter had 294 to 324 successes a second with permits, against 577 to 701 without any identity.
+A swap with a permit is rejected after another caller's failed swap, now [normally at most twice](bugs/ordered-commands-starve.md). Before that limit, eight gRPC callers that incremented one counter had 294 to 324 successes a second with permits, against 577 to 701 without any identity.
 An idempotency key alone gives a swap its identity without the order.

@@ -62,14 +62,15 @@ func (c *Core) ListUnresolvedKeys(prefix string) []string { return c.calls.ListU
 // EndReleasedHandles ends the handles whose leases request can free, and reports whether there was one. Start does so too.
 func (c *Core) EndReleasedHandles(request *api.Request) bool { return c.leases.ObserveStart(request) }
 
-// NewKeyResolution returns a RESOLVE that ends the calls with the idempotency key of write, and leaves the key to later ones.
-func NewKeyResolution(write *api.Request) *api.Request {
+// NewKeyResolution returns a RESOLVE that ends the attempts of write in the ended session with sessionKey and sessionToken,
+// and leaves its idempotency key to a call in another session.
+func NewKeyResolution(write *api.Request, sessionKey []byte, sessionToken uint64) *api.Request {
 	resolution := &api.Request{
 		Operation: api.Operation_OPERATION_RESOLVE, Key: validation.GetRoutedKey(write),
 		Scope: write.Scope, IdempotencyKey: write.IdempotencyKey, SeenVersion: write.SeenVersion,
 	}
 	if !write.HasGeneratedKey() { // No other write has a generated key, so its outcome can be final.
-		resolution.ClientId, resolution.Sequence = 1, 1 // Any request ID makes the outcome provisional.
+		resolution.SetEndedSession(validation.ComputeSessionProof(sessionKey, sessionToken), sessionToken)
 	}
 	return resolution
 }

@@ -15,7 +15,7 @@ The gateway and the Go client sent a RESOLVE without a request ID, whose `NEVER_
 ## Fix
 
 `NewKeyResolution` has a request ID, so the outcome is [provisional](../unknown-keyed-writes.md). The key of a permit includes the session, and stays final.
-The cost: an unfinished call with the same key and no permit, which passed the check before the session ended, can still apply, as it can without a key.
+That alone let an unfinished call [apply after `LEASE_LOST`](write-applies-after-lease-lost.md), so the outcome is now final for the ended session.
 
 ## Test
 

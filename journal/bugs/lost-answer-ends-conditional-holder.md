@@ -14,7 +14,8 @@ The failure of a [possible repetition](../repeated-writes.md) is hidden for up t
 
 ## Fix
 
-A renewal with the content of its lease's latest write restarts the TTL, and succeeds with that write's version. A renewal's `LEASE_LOST` is never hidden.
+Every renewal whose false condition would be hidden restarts the TTL. It succeeds with the first copy's version if the lease still has its value, and is unknown otherwise.
+The first fix covered only the lease's latest write, so one plain renewal brought the symptom back. A renewal's `LEASE_LOST` is never hidden.
 The cost: two processes that share a token, and send the same value under the same condition without an identity, both succeed. Release 0.4.0's false condition would deny a write that has applied.
 
 ## Test

@@ -14,14 +14,14 @@ Both became ordered in this release. Each join or leave changes a shared key's v
 
 ## Fix
 
-A write whose `if_version` matches has been overtaken only by failures. It is rejected once, as a [revocation](revocation-starves.md) is, and its next equal write applies. Only that second write can follow its caller's later failure.
-The first attempt dropped the check for swaps, which brought [an earlier bug](late-write-follows-write-without-effect.md) back.
+The owner [defers the failures](../write-invariants.md#order-without-starvation) of a key on which they have overtaken two attempts.
+The first fix dropped the check for swaps, which brought [an earlier bug](late-write-follows-write-without-effect.md) back. The second admitted a swap after one rejection, which [did so too](late-swap-follows-later-write.md).
 
 A shared acquisition ignores the other holders: their writes have their own kind of mark, and each join marks its holder's name.
 A revocation still overtakes it. `spec/permit.pml` has neither swaps nor shared keys, so only the test of all pairs of writes checks these rules.
 
-Failures still overtake a transaction, and a delete with a token. Readers with one holder name overtake each other.
+Readers with one holder name still overtake each other.
 
 ## Test
 
-`TestFailedWritesStarveNoOrderedSwap` and `TestOnlyItsOwnHolderOrARevocationOvertakesASharedAcquisition`.
+`TestFailedWritesStarveNoOrderedWrite` and `TestOnlyItsOwnHolderOrARevocationOvertakesASharedAcquisition`.

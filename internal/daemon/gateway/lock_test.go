@@ -153,3 +153,27 @@ func TestTimeoutOfANamedWaiterDoesNotReportItAsQueued(t *testing.T) {
 		t.Errorf("error %v, expected a timeout that reports no remaining waiter", err)
 	}
 }
+
+func TestLockWhoseSessionEndsDuringItsWaitIsNotGranted(t *testing.T) {
+	cluster, e := startDefaultCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	heldToken := e.acquireLease(&api.AcquireLeaseRequest{Key: "job"})
+	sessionToken := e.acquireLease(&api.AcquireLeaseRequest{Key: "host", IsSession: true})
+	lockErr := make(chan error, 1)
+	go func() {
+		_, err := e.store.Lock(ctx, &api.LockRequest{Key: "job", Holder: "a", Session: new("host"), SessionToken: &sessionToken, IdempotencyKey: new("k")})
+		lockErr <- err
+	}()
+	for err := client.ErrUnknown; !errors.Is(err, client.ErrInvalid); time.Sleep(10 * time.Millisecond) {
+		check(t, ctx.Err())
+		_, err = cluster.Client.Do(ctx, &api.Request{ // It is invalid once the waiter has used the idempotency key.
+			Operation: api.Operation_OPERATION_PUT, Key: []byte("job"), IdempotencyKey: []byte("k"), SeenVersion: math.MaxInt64,
+		})
+	}
+	_, err := cluster.Client.ReleaseLease(ctx, "host", sessionToken)
+	check(t, err)
+	_, err = cluster.Client.ReleaseLease(ctx, "job", heldToken)
+	check(t, err)
+	expectFailure(t, <-lockErr, codes.FailedPrecondition, api.Failure_LEASE_LOST)
+}

@@ -146,6 +146,9 @@ func (s *service) Lock(ctx context.Context, request *api.LockRequest) (*api.Entr
 	ctx, cancel := s.withShutdown(ctx)
 	defer cancel()
 	token, err := s.waitForGrant(ctx, call.request)
+	if err == nil {
+		err = s.checkSessionAfterGrant(ctx, call.request, token)
+	}
 	if err != nil {
 		return nil, err
 	}

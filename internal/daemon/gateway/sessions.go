@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/validation"
 )
+
+// grantCheckTimeout leaves the caller of Lock most of api.GrantTimeout for its first renewal.
+const grantCheckTimeout = 250 * time.Millisecond
 
 // attachedMessage is a request whose key can end with a session.
 type attachedMessage interface {
@@ -53,15 +57,33 @@ func setLeaseFields(request *api.Request, message any) error {
 // checkSessions rejects an authorized request that names something other than a live session, unless an earlier call has
 // stored its outcome. HTTP and gRPC have no session_proof, by which the owner of an attached key could tell.
 func (s *service) checkSessions(ctx context.Context, request *api.Request) error {
-	err := s.checkSession(ctx, request.Scope, request.SessionKey, request.SessionToken)
+	key, token := request.SessionKey, request.SessionToken
+	err := s.checkSession(ctx, request.Scope, key, token)
 	for _, operation := range request.Transaction.GetOperations() {
 		if err == nil {
-			err = s.checkSession(ctx, request.Scope, operation.SessionKey, operation.SessionToken)
+			key, token = operation.SessionKey, operation.SessionToken
+			err = s.checkSession(ctx, request.Scope, key, token)
 		}
 	}
 	if errors.Is(err, client.ErrLeaseLost) && len(request.IdempotencyKey) > 0 {
-		return s.resolveInEndedSession(ctx, request, err)
+		return s.resolveInEndedSession(ctx, request, clientcore.NewKeyResolution(request, key, token), err)
 	}
+	return err
+}
+
+// checkSessionAfterGrant releases the lease with token, which the LOCK_ENQUEUE request has got, if its session has ended
+// during the wait. If the session cannot be read in time the grant stands, and ends with its session like any other.
+func (s *service) checkSessionAfterGrant(ctx context.Context, request *api.Request, token uint64) error {
+	if request.SessionToken == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, grantCheckTimeout)
+	defer cancel()
+	err := s.checkSession(ctx, request.Scope, request.SessionKey, request.SessionToken)
+	if !errors.Is(err, client.ErrLeaseLost) {
+		return nil
+	}
+	_, _ = s.backend.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_LEASE_RELEASE, Key: request.Key, Token: token, Scope: request.Scope})
 	return err
 }
 
@@ -87,8 +109,8 @@ func (s *service) checkSession(ctx context.Context, scope uint64, key []byte, to
 
 // resolveInEndedSession returns nil if request will only replay an outcome. Otherwise it ensures that no attempt of
 // request applies, and returns sessionErr.
-func (s *service) resolveInEndedSession(ctx context.Context, request *api.Request, sessionErr error) error {
-	outcome, err := s.backend.TryDo(ctx, clientcore.NewKeyResolution(request))
+func (s *service) resolveInEndedSession(ctx context.Context, request, resolution *api.Request, sessionErr error) error {
+	outcome, err := s.backend.TryDo(ctx, resolution)
 	switch {
 	case !isDecision(outcome):
 		return err

@@ -1,10 +1,13 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/validation"
 )
 
 func TestAttachedLeaseEndsWithItsSession(t *testing.T) {
@@ -60,4 +63,19 @@ func TestTransactionAcquiresAndTransfersALease(t *testing.T) {
 		t.Errorf("claim %v after %v, expected a higher token and valid_ms", second, first)
 	}
 	e.expect(200, `"is_offered":true`, "GET", "/v1/get?key=job", "")
+}
+
+func TestAttemptThatHasPassedTheSessionCheckNeverFollowsLeaseLost(t *testing.T) {
+	cluster, e := startDefaultCluster(t)
+	token := e.acquireLease(&api.AcquireLeaseRequest{Key: "host", IsSession: true})
+	e.expect(200, "", "POST", "/v1/lease/release", fmt.Sprintf(`{"key": "host", "token": "%d"}`, token))
+	e.expect(412, "LEASE_LOST", "POST", "/v1/lease/acquire",
+		fmt.Sprintf(`{"key": "job", "idempotency_key": "once", "session": "host", "session_token": "%d"}`, token))
+	_, err := cluster.Client.TryDo(t.Context(), &api.Request{ // Another gateway sends this after a pause.
+		Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("job"), IdempotencyKey: []byte("once"),
+		SessionKey: []byte("host"), SessionToken: token, SessionProof: validation.ComputeSessionProof([]byte("host"), token),
+	})
+	if !errors.Is(err, client.ErrNeverApplied) {
+		t.Errorf("the earlier attempt has returned %v, expected ErrNeverApplied", err)
+	}
 }

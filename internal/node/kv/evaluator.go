@@ -224,6 +224,8 @@ func (e *Evaluator) write(record *records.Record, event api.EventType) {
 			kind = markHolderWrite
 		}
 		e.addMark(kind, record.Key.Name)
+	} else if record.IsRemoved && isHolderKey(record.Key) {
+		e.addMark(getJoinKind(record.Holder), record.Key.Name)
 	}
 	e.entry = appendWriteEffect(e.entry, effectWrite, event, e.stage(record))
 }

@@ -52,6 +52,7 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 	case response.Status == api.Status_STATUS_OK && request.Transaction != nil && request.StartsTTL():
 		e.revalidateAcquisitions(request, response)
 	}
+	e.storeEndedSession(request, response)
 }
 
 // hasSeenOutcome reports whether the call of request began after the outcome in the record of key was stored.
@@ -78,6 +79,9 @@ func (e *Evaluator) loadKeyedOutcome(request *api.Request, key records.Key, resp
 // The record's value is the marshaled response, and its token is the request's fingerprint, or 0 for a RESOLVE.
 // Its holder is the key of the lock if the response has the ticket of a waiter.
 func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.Key, fingerprint uint64, hasRecord bool, response *api.Response) {
+	if e.rejectEndedSession(request, response) {
+		return
+	}
 	if !e.hasReserve() && !e.isBoundedByRecordCount(request) {
 		rejectIdempotencyKey(response)
 		return

@@ -106,7 +106,7 @@ func (e *Evaluator) renew(request *api.Request, current *tailRecord, response *a
 	}
 	current.TTLMs, current.Marks = max(current.TTLMs, request.TtlMs), current.Marks&^records.MarkOffered
 	if current.isHolder() {
-		e.noteHolderRenewal(request)
+		e.noteHolderRenewal(request, current.Holder)
 	}
 	describeLease(&current.Record, response)
 	if request.HasValue {

@@ -129,6 +129,9 @@ func (e *Evaluator) execute(request *api.Request, response *api.Response) {
 			e.describeFailure(request.Key, request.Token, response)
 		}
 	}
+	if e.deferFailure(request, response) {
+		return
+	}
 	e.markExecutedWrite(request, response.Status, previousVersion)
 	if response.Status == api.Status_STATUS_OK {
 		response.Version = uint64(e.getNextVersion())

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/epochkv/epochkv/api"
@@ -30,20 +31,29 @@ func (e *Evaluator) findContentOutcome(content outcome, after, through ids.Versi
 	return e.store.outcomes.findLatest(content.getIdentity(), after, through)
 }
 
-// replayLatestRenewal replaces the false condition in response, and restarts the TTL, if request is a renewal with the
-// content of its lease's latest write. A holder that has lost that write's answer sends it until the lease would expire.
-// It stores no outcome, because a further attempt can do the same.
-func (e *Evaluator) replayLatestRenewal(request *api.Request, content outcome, response *api.Response) (isReplayed bool) {
+// repeatConditionalRenewal restarts the TTL, and returns true, if the false condition in response may be that of a repeated
+// renewal. A holder that has lost the first answer sends it until the lease would expire. The renewal succeeds if the
+// lease still has its value. It stores no outcome, because a further attempt can do the same.
+func (e *Evaluator) repeatConditionalRenewal(request *api.Request, content outcome, response *api.Response) (isRepeated bool) {
 	if request.Operation != api.Operation_OPERATION_LEASE_RENEW || response.Status != api.Status_STATUS_CONDITION_FAILED {
+		return false
+	}
+	contentVersion := e.findContentOutcome(content, ids.Version(request.IfVersion), e.tailVersion)
+	if contentVersion == 0 {
 		return false
 	}
 	var lease tailRecord
 	e.lookUpLease(request.Key, request.Token, &lease)
-	if e.findContentOutcome(content, lease.Version, min(lease.Version+1, e.tailVersion)) != lease.Version+1 {
-		return false
+	replay := &api.Response{Token: request.Token}
+	switch e.revalidateLease(request, replay); {
+	case replay.Status != api.Status_STATUS_OK:
+		*response = api.Response{Status: replay.Status, Message: replay.Message}
+	case request.HasValue && !bytes.Equal(lease.Value, request.Value):
+		response.MayRepeatAppliedWrite = true
+	default:
+		*response = api.Response{Version: uint64(contentVersion - 1)}
+		describeLease(&lease.Record, response)
 	}
-	*response = api.Response{Version: uint64(lease.Version), Token: request.Token}
-	e.revalidateLease(request, response)
 	return true
 }
 

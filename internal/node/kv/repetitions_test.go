@@ -110,8 +110,17 @@ func TestRepeatedConditionalRenewalRestartsTheTTLUntilTheLeaseIsLost(t *testing.
 		owner.advanceClock(8 * time.Second)
 		owner.call(newPairAcquisition(permitCount), statusLeaseHeld)
 
+		owner.call(&api.Request{Operation: opRenew, Key: renewal.Key, Token: renewal.Token}, statusOK)
+		repetition = owner.sendAnonymously(renewal)
+		requireEqual(t, "status after a plain renewal", repetition.Status, statusOK)
+		requireEqual(t, "version after a plain renewal", repetition.Version, first.Version)
+
 		owner.call(&api.Request{Operation: opRenew, Key: renewal.Key, Token: renewal.Token, HasValue: true}, statusOK)
-		requireEqual(t, "status after another write", owner.sendAnonymously(renewal).Status, api.Status_STATUS_CONDITION_FAILED)
+		owner.advanceClock(4 * time.Second)
+		repetition = owner.sendAnonymously(renewal)
+		requireEqual(t, "status after another value", repetition.Status, api.Status_STATUS_CONDITION_FAILED)
+		requireEqual(t, "may_repeat_applied_write after another value", repetition.MayRepeatAppliedWrite, true)
+		owner.advanceClock(8 * time.Second)
 		owner.call(&api.Request{Operation: opRelease, Key: renewal.Key, Token: renewal.Token}, statusOK)
 		failure := owner.sendAnonymously(renewal)
 		requireEqual(t, "status after the release", failure.Status, statusLeaseLost)

@@ -62,7 +62,7 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 	isAnonymous := request.Sequence&api.AnonymousSequenceBit != 0 && request.Operation != api.Operation_OPERATION_RESOLVE && e.clusterVersion >= ids.ClusterVersion5
 	if isAnonymous && response.Status != api.Status_STATUS_OK {
 		content := getContentOutcome(request, result.routingHash)
-		if e.replayLatestRenewal(request, content, response) {
+		if e.repeatConditionalRenewal(request, content, response) {
 			return
 		}
 		response.MayRepeatAppliedWrite = e.mayRepeatAppliedWrite(request, content, response)

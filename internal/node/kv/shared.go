@@ -102,9 +102,10 @@ func (e *Evaluator) resumeHandoff(name []byte) {
 }
 
 // noteHolderRenewal precedes a holder's renewal, which does not change the version of its key.
-func (e *Evaluator) noteHolderRenewal(request *api.Request) {
+func (e *Evaluator) noteHolderRenewal(request *api.Request, holder []byte) {
 	if request.HasValue {
 		e.addMark(markHolderWrite, request.Key)
+		e.addMark(getJoinKind(holder), request.Key)
 	}
 	e.resumeHandoff(request.Key)
 }

@@ -44,9 +44,11 @@ const (
 	markNamespace
 	// markHolderWrite is markWrite by the holder of a shared key, which does not overtake another's shared acquisition.
 	markHolderWrite
+	// markFailure is markWrite by a write that has found no key, or has failed a condition.
+	markFailure
 )
 
-// getJoinKind returns the kind of the marks of the shared acquisitions of holder.
+// getJoinKind returns the kind of the marks that overtake the shared acquisitions of holder: those of its own writes.
 func getJoinKind(holder []byte) markKind { return markKind(xxh3.Hash(holder)) }
 
 func isSharedAcquisition(request *api.Request) bool {
@@ -79,8 +81,10 @@ type markTable struct {
 	rotatedAt time.Duration
 	// renewalRuns holds only the leases on which an ordered write has been rejected in the current generation.
 	renewalRuns map[uint64]renewalRun
-	// admissionFloors holds the lowest seen_version with which admitAfterRejection admits each write that it has rejected.
-	admissionFloors map[uint64]ids.Version
+	// revocationFloors holds, by hashLease, the lowest seen_version with which a revocation prevails over the writes of its lease.
+	revocationFloors map[uint64]ids.Version
+	// rejections is indexed by the hash of the key.
+	rejections map[uint64]rejection
 }
 
 // newMarkTable returns the table of a new owner of store.
@@ -108,7 +112,11 @@ func (t *markTable) getWriteVersion(name []byte) ids.Version {
 }
 
 func (t *markTable) getMemoryBytes() int {
-	return (len(t.current.versions) + len(t.previous.versions) + len(t.renewalRuns) + len(t.admissionFloors)) * markBytes
+	return (t.getGenerationLength() + len(t.previous.versions)) * markBytes
+}
+
+func (t *markTable) getGenerationLength() int {
+	return len(t.current.versions) + len(t.renewalRuns) + len(t.revocationFloors) + len(t.rejections)
 }
 
 func (t *markTable) rotate(now time.Duration) {
@@ -117,7 +125,7 @@ func (t *markTable) rotate(now time.Duration) {
 
 // makeRoom ends the current generation if it is full.
 func (t *markTable) makeRoom(now time.Duration) {
-	if len(t.current.versions)+len(t.renewalRuns)+len(t.admissionFloors) >= maxGenerationLength || len(t.current.prefixLengths) >= maxPrefixLengthCount {
+	if t.getGenerationLength() >= maxGenerationLength || len(t.current.prefixLengths) >= maxPrefixLengthCount {
 		t.rotate(now)
 	}
 }
@@ -148,11 +156,15 @@ func (e *Evaluator) markPrefix(request *api.Request, _ *api.Response) {
 	e.advanceVersion()
 }
 
+// isMarkedFailure is false for a caller that lacks a lease's token, or the candidates for a lock would starve its holder's writes.
+func isMarkedFailure(status api.Status) bool {
+	return status == api.Status_STATUS_NOT_FOUND || status == api.Status_STATUS_CONDITION_FAILED
+}
+
 // markExecutedWrite follows the execution of request. previousVersion is that of its key before it.
 // Evaluator.write has marked its removals.
 func (e *Evaluator) markExecutedWrite(request *api.Request, status api.Status, previousVersion ids.Version) {
-	// A caller that lacks a lease's token marks nothing, or the candidates for a lock would starve its holder's writes.
-	hasFailed := status == api.Status_STATUS_NOT_FOUND || status == api.Status_STATUS_CONDITION_FAILED
+	hasFailed := isMarkedFailure(status)
 	switch {
 	case status != api.Status_STATUS_OK && !hasFailed:
 	case request.Operation == api.Operation_OPERATION_TRANSACTION:
@@ -164,7 +176,7 @@ func (e *Evaluator) markExecutedWrite(request *api.Request, status api.Status, p
 			e.addMark(markNamespace, request.Key)
 		}
 	case hasFailed:
-		e.addMark(markWrite, request.Key)
+		e.addMark(markFailure, request.Key)
 	case request.Operation == api.Operation_OPERATION_LEASE_REVOKE: // It overtakes a shared acquisition, unlike a release.
 		e.addMark(markWrite, request.Key)
 	case isSharedAcquisition(request):
@@ -179,7 +191,9 @@ func (e *Evaluator) markExecutedWrite(request *api.Request, status api.Status, p
 
 func (e *Evaluator) markTransaction(transaction *api.Transaction, hasFailed bool) {
 	for _, operation := range transaction.Operations {
-		if operation.Operation == api.Operation_OPERATION_DELETE || hasFailed && e.isMarkedByFailure(operation) {
+		if hasFailed && e.isMarkedByFailure(operation) {
+			e.addMark(markFailure, operation.Key)
+		} else if operation.Operation == api.Operation_OPERATION_DELETE {
 			e.addMark(markWrite, operation.Key)
 		}
 	}
@@ -203,14 +217,19 @@ func (e *Evaluator) isMarkedByFailure(operation *api.TransactionOperation) bool 
 // rejectOvertakenWrite answers an ordered write and returns true, if a write of one of its keys may follow its
 // seen_version. The answer holds for every attempt, so no outcome is stored. Its commit_version suits a new write.
 func (e *Evaluator) rejectOvertakenWrite(request *api.Request, response *api.Response) bool {
-	lastVersion := e.findLastConflict(request)
+	seenVersion, lastChange := ids.Version(request.SeenVersion), e.findLastConflict(request)
+	lastVersion := max(lastChange, e.findLastFailure(request))
 	// A certain failure overwrites nothing. Without this exception, the losers of a race for if_absent would learn of
 	// their loss one at a time, because each failure is a mark.
-	if lastVersion <= ids.Version(request.SeenVersion) || e.isCertainToFail(request) {
+	if lastVersion <= seenVersion || e.isCertainToFail(request) {
 		return false
 	}
-	if e.admitAfterRejection(request, lastVersion) {
+	floor := max(lastVersion, e.tailVersion)
+	if request.Operation == api.Operation_OPERATION_LEASE_REVOKE && request.Token != 0 && e.admitRevocation(request, floor) {
 		return false
+	}
+	if lastChange <= seenVersion {
+		e.noteRejection(request, floor)
 	}
 	if e.dependency = e.tailVersion; lastVersion > e.tailVersion {
 		e.advanceVersion()
@@ -220,31 +239,22 @@ func (e *Evaluator) rejectOvertakenWrite(request *api.Request, response *api.Res
 	return true
 }
 
-// admitAfterRejection reports whether the overtaken request applies nevertheless, because it has begun after the rejection
-// of a like one. That holds for a revocation with a token, which its holder's writes must not prevent, and for a write with
-// if_version, which can apply only if all that have overtaken it have failed.
-// The floor exceeds the seen_version of every rejected attempt, whose duplicates so stay rejected.
-func (e *Evaluator) admitAfterRejection(request *api.Request, lastVersion ids.Version) bool {
-	var hash uint64
-	switch {
-	case request.Operation == api.Operation_OPERATION_LEASE_REVOKE && request.Token != 0:
-		hash = hashLease(request.Key, request.Token)
-	case request.IfVersion != 0 && !request.CanUndoRenewal():
-		hash = getFingerprint(request)
-	default:
-		return false
+// admitRevocation reports whether the overtaken revocation request, which has a token, applies nevertheless. It does if it
+// has begun after the rejection of another, so that a holder which writes in each round trip cannot prevent its revocation.
+// floor exceeds the seen_version of every rejected attempt, whose duplicates so stay rejected.
+func (e *Evaluator) admitRevocation(request *api.Request, floor ids.Version) bool {
+	hash := hashLease(request.Key, request.Token)
+	if storedFloor, isFound := e.marks.revocationFloors[hash]; isFound {
+		return ids.Version(request.SeenVersion) >= storedFloor
 	}
-	if floor, isFound := e.marks.admissionFloors[hash]; isFound {
-		return ids.Version(request.SeenVersion) >= floor
+	if e.marks.makeRoom(e.now); e.marks.revocationFloors == nil {
+		e.marks.revocationFloors = map[uint64]ids.Version{}
 	}
-	if e.marks.makeRoom(e.now); e.marks.admissionFloors == nil {
-		e.marks.admissionFloors = map[uint64]ids.Version{}
-	}
-	e.marks.admissionFloors[hash] = max(lastVersion, e.tailVersion)
+	e.marks.revocationFloors[hash] = floor
 	return false
 }
 
-// findLastConflict returns an upper bound on the version of the last write that request must not overwrite.
+// findLastConflict returns an upper bound on the version of the last write that request must not overwrite, failures aside.
 func (e *Evaluator) findLastConflict(request *api.Request) (lastVersion ids.Version) {
 	if isSharedAcquisition(request) {
 		return e.findLastJoinConflict(request)

@@ -231,23 +231,6 @@ func TestRenewalsStarveNoOrderedRevocation(t *testing.T) {
 	}
 }
 
-func TestFailedWritesStarveNoOrderedSwap(t *testing.T) {
-	for _, name := range []string{"swap", "conditional delete"} {
-		owner := newTestOwner(t)
-		known := owner.put("key", "")
-		startOvertaken := func() *api.Request {
-			write := owner.order(listPairWrites(known, "value")[name])
-			owner.call(listPairWrites(known, "value")["creation"], api.Status_STATUS_CONDITION_FAILED)
-			return write
-		}
-		first := startOvertaken()
-		owner.call(first, statusNeverApplied)
-		second := startOvertaken()
-		owner.call(first, statusNeverApplied)
-		owner.call(second, statusOK)
-	}
-}
-
 func TestOnlyItsOwnHolderOrARevocationOvertakesASharedAcquisition(t *testing.T) {
 	for _, test := range []struct {
 		holder   string
@@ -263,5 +246,15 @@ func TestOnlyItsOwnHolderOrARevocationOvertakesASharedAcquisition(t *testing.T) 
 		token := owner.call(other, statusOK).Token
 		owner.call(&api.Request{Operation: test.ending, Key: other.Key, Token: token, HasValue: test.ending == opRenew}, statusOK)
 		owner.call(late, test.expected)
+	}
+}
+
+func TestEachWriteOfItsOwnHolderOvertakesASharedAcquisition(t *testing.T) {
+	for _, name := range []string{"release", "delete in a transaction", "renewal with value"} {
+		owner := newTestOwner(t)
+		known := pairStates["holder"](owner)
+		late := owner.order(newPairAcquisition(3))
+		owner.call(listPairWrites(known, "value")[name], statusOK)
+		owner.requireOvertaken(late)
 	}
 }

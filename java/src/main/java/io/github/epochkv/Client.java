@@ -291,6 +291,8 @@ public final class Client implements AutoCloseable {
                     promise.fail(call.error);
                 }
             });
+        } else { // A release ends its handle even if it does not start.
+            engine.loop.execute(() -> engine.leases.observeStart(request));
         }
         return promise;
     }
@@ -304,12 +306,11 @@ public final class Client implements AutoCloseable {
         });
     }
 
-    /** Fails promise if a session of request has ended, which the owner of its key cannot tell. Its released handles still end. */
-    private boolean checkSessions(Request request, Promise<?> promise) {
+    /** Fails promise if a session of request has ended, which the owner of its key cannot tell. */
+    private static boolean checkSessions(Request request, Promise<?> promise) {
         for (Session session : request.sessions) {
             EpochKvException cause = session.lease.findEndCause();
             if (cause != null) {
-                engine.loop.execute(() -> engine.leases.observeStart(request));
                 promise.obtrudeException(
                         new EpochKvException(ErrorCode.LEASE_LOST, "the session \"" + session.getKey() + "\" has ended", cause));
                 return false;

@@ -1,0 +1,65 @@
+package kv
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+const testRoundTrip = 100 * time.Millisecond
+
+// startOvertaken returns write as an ordered one, after a round trip in which a failing write of its key has got expected.
+func (o *testOwner) startOvertaken(write *api.Request, expected api.Status) *api.Request {
+	o.t.Helper()
+	ordered := o.order(write)
+	o.advanceClock(testRoundTrip)
+	o.call(listPairWrites(&api.Response{}, "")["creation"], expected)
+	return ordered
+}
+
+// startDeferral has two attempts of write rejected.
+func (o *testOwner) startDeferral(write *api.Request) {
+	o.t.Helper()
+	for range 2 {
+		attempt := o.startOvertaken(write, statusConditionFailed)
+		o.call(attempt, statusNeverApplied)
+		o.call(attempt, statusNeverApplied)
+	}
+}
+
+func TestFailedWritesStarveNoOrderedWrite(t *testing.T) {
+	for state, names := range map[string][]string{
+		"plain": {"put", "swap", "conditional delete", "swap in a transaction", "delete in a transaction"},
+		"lease": {"delete", "release", "conditional renewal", "transfer in a transaction"},
+	} {
+		for _, name := range names {
+			t.Run(state+"/"+name, func(t *testing.T) {
+				owner := newTestOwner(t)
+				write := listPairWrites(pairStates[state](owner), "value")[name]
+				owner.startDeferral(write)
+				owner.call(owner.startOvertaken(write, api.Status_STATUS_OVERLOADED), statusOK)
+				owner.call(listPairWrites(&api.Response{}, "")["false swap"], statusConditionFailed)
+			})
+		}
+	}
+}
+
+func TestAbandonedWriteDefersFailuresForTwoRoundTripsAndThenIsOvertaken(t *testing.T) {
+	owner := newTestOwner(t)
+	swap := listPairWrites(owner.put("key", ""), "value")["swap"]
+	owner.startDeferral(swap)
+	abandoned := owner.startOvertaken(swap, api.Status_STATUS_OVERLOADED)
+	owner.advanceClock(deferralMargin)
+	owner.startOvertaken(swap, statusConditionFailed)
+	owner.call(abandoned, statusNeverApplied)
+}
+
+func TestPrefixMarkOvertakesAWriteDuringItsDeferral(t *testing.T) {
+	owner := newTestOwner(t)
+	swap := listPairWrites(owner.put("key", ""), "value")["swap"]
+	owner.startDeferral(swap)
+	abandoned := owner.order(swap)
+	owner.call(&api.Request{Operation: api.Operation_OPERATION_MARK_PREFIX, Key: []byte("k")}, statusOK)
+	owner.call(abandoned, statusNeverApplied)
+}
