@@ -15,8 +15,9 @@ Each accept counts as a sign that UDP works, and each reset starts a new join. N
 
 ## Fix
 
-**Open.** Proposed: Use the connection after two or three sessions without a response.
+After three consecutive sessions that were reset before any response, the path uses TCP, and sends no join for a minute. A node that restarts causes at most one such session.
+While the fault lasts, each minute's new session costs the attempts of its first packet.
 
 ## Test
 
-`TestClientUsesTCPIfOnlyItsJoinsSucceed` is an expected failure.
+`TestClientUsesTCPIfOnlyItsJoinsSucceed`.

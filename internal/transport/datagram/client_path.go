@@ -28,6 +28,10 @@ const (
 	maxIdleDuration = idleTimeout * 3 / 4
 	// previousSessionDuration is the time for which a replaced session still receives responses.
 	previousSessionDuration = 10 * time.Second
+	// After maxUnansweredSessionCount consecutive sessions that were reset before any response, as behind a NAT that keeps
+	// no source port, a path uses TCP for joinSuspension. Each further one renews that.
+	maxUnansweredSessionCount = 3
+	joinSuspension            = time.Minute
 )
 
 var (
@@ -69,6 +73,9 @@ type Path struct {
 	needsConnection bool
 	// probeAt is the time before which silence causes no further probe.
 	probeAt time.Duration
+	// unansweredSessionCount counts the sessions that the node has reset since its last response.
+	unansweredSessionCount int
+	joinsSuspendedUntil    time.Duration
 }
 
 // suitsPacket reports whether request may travel in a packet. A parked request must not, because only its timeout would
@@ -238,7 +245,7 @@ func (c *Client) Disconnect(p *Path) {
 	}
 	p.releaseQueued()
 	p.unanswered.Truncate(0)
-	p.joinState, p.hasSent = joinState{joinCount: p.joinCount}, false
+	p.joinState, p.hasSent = joinState{joinCount: p.joinCount, joinAt: p.joinsSuspendedUntil}, false
 }
 
 func (c *Client) fail(p *Path, cause error) {

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -353,4 +354,29 @@ func TestClientThatAvoidsPacketsJoinsOnlyConnections(t *testing.T) {
 	if c.expectConnections(1, 2); len(c.sent) > 0 {
 		t.Errorf("%d packets were sent, expected none", len(c.sent))
 	}
+}
+
+func TestClientUsesTCPIfOnlyItsJoinsSucceed(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n, sourcePort := c.nodes[0], clientAddress.Port()
+	// A proxy forwards each packet from a new port.
+	n.dropsPacket = func(packet []byte) bool {
+		sourcePort++
+		for _, answer := range c.exchange(n, packet, netip.AddrPortFrom(clientAddress.Addr(), sourcePort)) {
+			c.receive(answer)
+		}
+		return true
+	}
+	c.Disconnect(n.path)
+	c.runFor(joinSuspension / 2)
+	if len(c.failures) != maxUnansweredSessionCount || c.connectionRequestCount < 100 {
+		t.Errorf("%d failed sessions and %d requests on TCP, expected %d and all later ones", len(c.failures), c.connectionRequestCount, maxUnansweredSessionCount)
+	}
+	c.runFor(joinSuspension)
+	if len(c.failures) != maxUnansweredSessionCount+1 {
+		t.Errorf("%d failed sessions, expected one more after %v", len(c.failures), joinSuspension)
+	}
+	n.dropsPacket = nil
+	c.runFor(joinSuspension)
+	c.expectOnlyPackets()
 }
