@@ -154,9 +154,11 @@ type Greeting struct {
 	// shares_connections tells a member that the server sends its messages for a return_address on that connection.
 	SharesConnections bool `protobuf:"varint,7,opt,name=shares_connections,json=sharesConnections,proto3" json:"shares_connections,omitempty"`
 	// ticket answers wants_ticket, if the node accepts joins.
-	Ticket        *Ticket `protobuf:"bytes,130,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ticket *Ticket `protobuf:"bytes,130,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// recent_versions comes in an accept. It lists some or all of the partitions that the node serves.
+	RecentVersions []*RecentVersion `protobuf:"bytes,8,rep,name=recent_versions,json=recentVersions,proto3" json:"recent_versions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -231,6 +233,74 @@ func (x *Greeting) GetTicket() *Ticket {
 	return nil
 }
 
+func (x *Greeting) GetRecentVersions() []*RecentVersion {
+	if x != nil {
+		return x.RecentVersions
+	}
+	return nil
+}
+
+// RecentVersion is a commit_version that suits a seen_version. No replica has confirmed that it is the latest.
+type RecentVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	CommitVersion uint64                 `protobuf:"varint,3,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentVersion) Reset() {
+	*x = RecentVersion{}
+	mi := &file_api_connection_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentVersion) ProtoMessage() {}
+
+func (x *RecentVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_api_connection_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentVersion.ProtoReflect.Descriptor instead.
+func (*RecentVersion) Descriptor() ([]byte, []int) {
+	return file_api_connection_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecentVersion) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *RecentVersion) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RecentVersion) GetCommitVersion() uint64 {
+	if x != nil {
+		return x.CommitVersion
+	}
+	return 0
+}
+
 var File_api_connection_proto protoreflect.FileDescriptor
 
 const file_api_connection_proto_rawDesc = "" +
@@ -249,7 +319,7 @@ const file_api_connection_proto_rawDesc = "" +
 	"\n" +
 	"is_gateway\x18\b \x01(\bR\tisGateway\x12\"\n" +
 	"\fwants_ticket\x18\x82\x01 \x01(\bR\vwantsTicketJ\x05\bn\x10\x82\x01J\x06\b\x83\x01\x10\xc8\x01J\x04\b\t\x10\n" +
-	"\"\x86\x02\n" +
+	"\"\xca\x02\n" +
 	"\bGreeting\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
@@ -258,7 +328,12 @@ const file_api_connection_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12-\n" +
 	"\x12shares_connections\x18\a \x01(\bR\x11sharesConnections\x12+\n" +
-	"\x06ticket\x18\x82\x01 \x01(\v2\x12.epochkv.v1.TicketR\x06ticketJ\x05\bn\x10\x82\x01J\x06\b\x83\x01\x10\xc8\x01J\x04\b\x05\x10\x06J\x04\b\x06\x10\aB Z\x1egithub.com/epochkv/epochkv/apib\x06proto3"
+	"\x06ticket\x18\x82\x01 \x01(\v2\x12.epochkv.v1.TicketR\x06ticket\x12B\n" +
+	"\x0frecent_versions\x18\b \x03(\v2\x19.epochkv.v1.RecentVersionR\x0erecentVersionsJ\x05\bn\x10\x82\x01J\x06\b\x83\x01\x10\xc8\x01J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"j\n" +
+	"\rRecentVersion\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0ecommit_version\x18\x03 \x01(\x04R\rcommitVersionB Z\x1egithub.com/epochkv/epochkv/apib\x06proto3"
 
 var (
 	file_api_connection_proto_rawDescOnce sync.Once
@@ -272,19 +347,21 @@ func file_api_connection_proto_rawDescGZIP() []byte {
 	return file_api_connection_proto_rawDescData
 }
 
-var file_api_connection_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_api_connection_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_api_connection_proto_goTypes = []any{
-	(*Hello)(nil),    // 0: epochkv.v1.Hello
-	(*Greeting)(nil), // 1: epochkv.v1.Greeting
-	(*Ticket)(nil),   // 2: epochkv.v1.Ticket
+	(*Hello)(nil),         // 0: epochkv.v1.Hello
+	(*Greeting)(nil),      // 1: epochkv.v1.Greeting
+	(*RecentVersion)(nil), // 2: epochkv.v1.RecentVersion
+	(*Ticket)(nil),        // 3: epochkv.v1.Ticket
 }
 var file_api_connection_proto_depIdxs = []int32{
-	2, // 0: epochkv.v1.Greeting.ticket:type_name -> epochkv.v1.Ticket
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: epochkv.v1.Greeting.ticket:type_name -> epochkv.v1.Ticket
+	2, // 1: epochkv.v1.Greeting.recent_versions:type_name -> epochkv.v1.RecentVersion
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_api_connection_proto_init() }
@@ -299,7 +376,7 @@ func file_api_connection_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_connection_proto_rawDesc), len(file_api_connection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

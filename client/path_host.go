@@ -79,6 +79,11 @@ func (h pathHost) ReportFailure(p *datagram.Path, mayHaveSent bool, cause error)
 	h.core.HandleLinkFailure(p.Address, mayHaveSent, cause)
 }
 
+// IsSeenVersionProbe implements datagram.ProbeHost.
+func (h pathHost) IsSeenVersionProbe(callID uint64) bool {
+	return h.core.FindCall(callID).IsSeenVersionProbe()
+}
+
 // issuerCheck drops the ticket once the node that has issued it fails verification, as its connection would be closed.
 type issuerCheck struct {
 	driver    *driver

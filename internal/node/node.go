@@ -45,6 +45,8 @@ type Node struct {
 	sessions     sessionChecker
 	ledger       *admission.Ledger[replyAddress]
 
+	recentVersions recentVersions
+
 	// doubt is the controller's, as the node has last learned it.
 	doubt          uint64
 	incidentWindow incidentWindow
@@ -178,6 +180,7 @@ func (n *Node) Tick() {
 		n.skippedTickCount = 0
 		n.tickPartitions(now)
 		n.publishPingState(now)
+		n.recentVersions.publish(n.partitions.partitionList, now)
 	}
 	n.answerLostRelays("")
 	n.router.pingRelayedOwners(now)

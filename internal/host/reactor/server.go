@@ -184,8 +184,9 @@ type Server struct {
 	// process, router and strands are constant once the process is constructed. router is process, or nil.
 	process host.Process
 	router  host.Router
-	// pings is process, or nil.
-	pings host.PingAnswerer
+	// pings and announcer are process, or nil.
+	pings     host.PingAnswerer
+	announcer host.VersionAnnouncer
 	// strands starts with that of the process itself.
 	strands []*strand
 	// isStopped ends the calls of the process and its strands. stopErr is valid once stopped is canceled.
@@ -246,6 +247,7 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 	// The pollers read these from their start.
 	s.router, _ = process.(host.Router)
 	s.pings, _ = process.(host.PingAnswerer)
+	s.announcer, _ = process.(host.VersionAnnouncer)
 	if err == nil && len(config.DatagramSockets) > 0 {
 		s.heartbeats.sender, err = net.ListenUDP("udp", nil)
 	}

@@ -119,9 +119,13 @@ func (g *sessionGate) OpenTicket(sealed []byte) (grant datagram.Grant[Identity],
 }
 
 func (g *sessionGate) GetGreeting() *api.Greeting {
-	return &api.Greeting{
+	greeting := &api.Greeting{
 		ProtocolVersion: api.MaxProtocolVersion, MemberName: g.config.Name, Address: g.config.Address, ClusterId: g.clusterID.Load(),
 	}
+	if g.announcer != nil {
+		g.announcer.AddRecentVersions(greeting, datagram.MaxGreetingBytes, g.clock.Now())
+	}
+	return greeting
 }
 
 func (g *sessionGate) Acquire(identity Identity) bool {

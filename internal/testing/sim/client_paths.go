@@ -62,11 +62,17 @@ func (h *clientPaths) sendOutput() {
 func (h *clientPaths) handlePacket(sender *machine, packet []byte) {
 	c := h.owner
 	p, frames := h.HandlePacket(packet, c.getPathTime())
+	isAccept := false
 	for whole := range frame.Split(frames) {
 		response := c.simulation.decodeResponse(sender, whole[frame.HeaderBytes:])
+		if isAccept { // The response is a recent version, whose epoch no replica has confirmed.
+			c.simulation.counters.add("datagram.omitted_probes", 1)
+			delete(c.lowestEpochs, response.CallId)
+		}
 		switch p.ObserveResponse(response, c.getPathTime()); {
 		case !p.HasSession():
 		case transport.IsGreeting(response):
+			isAccept = true
 			c.session.HandleGreeting(p.Address, response.Greeting)
 		case response.NeedsConnection:
 			if call := c.session.FindCall(response.CallId); call != nil && datagram.IsRepeatable(call.Request) {
@@ -106,4 +112,9 @@ func (h *clientPaths) CloseConnection(p *datagram.Path) { h.owner.closeConnectio
 
 func (h *clientPaths) ReportFailure(p *datagram.Path, mayHaveSent bool, cause error) {
 	h.owner.session.HandleLinkFailure(p.Address, mayHaveSent, cause)
+}
+
+// IsSeenVersionProbe implements datagram.ProbeHost.
+func (h *clientPaths) IsSeenVersionProbe(callID uint64) bool {
+	return h.owner.session.FindCall(callID).IsSeenVersionProbe()
 }

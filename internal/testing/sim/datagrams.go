@@ -107,10 +107,17 @@ func (n *sessionServer) OpenTicket(sealed []byte) (datagram.Grant[struct{}], dat
 	}
 }
 
-func (n *sessionServer) GetGreeting() *api.Greeting { return n.process.machine.newGreeting() }
-func (n *sessionServer) Acquire(struct{}) bool      { return true }
-func (n *sessionServer) Release(struct{})           {}
-func (n *sessionServer) IsTrusted(struct{}) bool    { return true }
+func (n *sessionServer) GetGreeting() *api.Greeting {
+	p := n.process
+	greeting := p.machine.newGreeting()
+	greeting.ClusterId = p.program.GetClusterID()
+	p.node.AddRecentVersions(greeting, datagram.MaxGreetingBytes, p.Now())
+	return greeting
+}
+
+func (n *sessionServer) Acquire(struct{}) bool   { return true }
+func (n *sessionServer) Release(struct{})        {}
+func (n *sessionServer) IsTrusted(struct{}) bool { return true }
 
 // receivePacket takes a packet that has arrived at m from c.
 func (m *machine) receivePacket(c *client, packet []byte) {
