@@ -59,7 +59,7 @@ func (c *connection) dial(ctx context.Context, handshakeDelay time.Duration) (*t
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	dialer := d.dialer
-	dialer.Ticket = c.ticket
+	dialer.Ticket, dialer.OmitsHello = c.ticket, true
 	if c.skipsResumption {
 		dialer.Resumption = nil
 	}

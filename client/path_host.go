@@ -38,6 +38,7 @@ func (h pathHost) Connect(p *datagram.Path, ticket *api.Ticket, handshakeDelay t
 	ctx, cancel := context.WithCancel(h.ctx)
 	c := &connection{link: p.Value.(*link), cancel: cancel, ticket: ticket}
 	c.output.Pacer, c.output.SendDelay = &c.pacer, &latency.ClientSend
+	c.output.AddMessage(h.dialer.NewHello())
 	c.link.connection = c
 	// The first connection is usually the last, and then needs no session.
 	c.skipsResumption, h.hasDialed = !h.hasDialed && h.dialer.WantsTicket, true

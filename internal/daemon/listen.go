@@ -91,6 +91,7 @@ func (d *Daemon) openListeners() (err error) {
 	if d.listener, err = d.listen("--listen", d.settings.ListenAddress); err != nil {
 		return err
 	}
+	transport.DelayAcknowledgements(d.listener)
 	if d.address = d.settings.AdvertisedAddress; d.address == "" {
 		d.address = d.listener.Addr().String()
 	}

@@ -43,6 +43,9 @@ type Dialer struct {
 	SourceIP netip.Addr
 	// WantsTicket asks for a ticket in the greeting.
 	WantsTicket bool
+	// OmitsHello leaves Hello to the caller, who must write only through an Outbox whose first frame is NewHello.
+	// The end of the TLS handshake, Hello and the first requests then share a segment.
+	OmitsHello bool
 	// ConnectTimeout, if positive, bounds the lookup and TCP's handshake. OnConnect, if set, is called after them.
 	ConnectTimeout time.Duration
 	OnConnect      func()
@@ -96,10 +99,11 @@ func (d Dialer) shakeHands(ctx context.Context, plain net.Conn, address string) 
 			config.NextProtos = []string{linkProtocol}
 		}
 	}
-	connection := newConn(plain, config, tls.Client)
+	buffer := &flightBuffer{isHolding: d.OmitsHello}
+	connection := newConn(plain, config, buffer.newClient)
 	connection.certificates = certificates
 	if config != nil {
-		if err := connection.secure.HandshakeContext(ctx); err != nil {
+		if err := buffer.shakeHands(ctx, connection.secure); err != nil {
 			connection.Close()
 			return nil, err
 		}
@@ -111,6 +115,9 @@ func (d Dialer) shakeHands(ctx context.Context, plain net.Conn, address string) 
 }
 
 func (d Dialer) sendHello(connection *Conn, address string) (*Conn, error) {
+	if d.OmitsHello {
+		return connection, nil
+	}
 	if _, err := connection.Write(frame.AppendMessage(nil, d.NewHello())); err != nil {
 		connection.Close()
 		return nil, fmt.Errorf("sending Hello to %s: %w", address, err)

@@ -23,3 +23,6 @@ func ReplaceLocalBBR(net.Conn) {}
 
 // setUserTimeout does nothing, because only Linux has TCP_USER_TIMEOUT.
 func (*socket) setUserTimeout(time.Duration) {}
+
+// DelayAcknowledgements does nothing, because only Linux has TCP_QUICKACK.
+func DelayAcknowledgements(any) {}
