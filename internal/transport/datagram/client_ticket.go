@@ -16,8 +16,8 @@ var errTicketExpired = errors.New("the ticket of the connection has expired")
 
 type heldTicket struct {
 	*api.Ticket
-	clusterID          uint64
-	renewAt, expiresAt time.Duration
+	clusterID                     uint64
+	adoptedAt, renewAt, expiresAt time.Duration
 }
 
 // checkTicket precedes each request. It drops what has expired, and renews the ticket through a node that has answered.
@@ -64,7 +64,7 @@ func (c *Client) adoptTicket(greeting *api.Greeting, isNeeded bool, dialedAt, no
 	// and is random so that the connections of a fleet do not end together.
 	lifetime := time.Duration(offered.LifetimeMs) * time.Millisecond
 	c.ticket = &heldTicket{
-		Ticket: offered, clusterID: greeting.ClusterId,
+		Ticket: offered, clusterID: greeting.ClusterId, adoptedAt: now,
 		renewAt:   now + max(c.drawBetween(lifetime/2, lifetime*3/4), minRenewalInterval),
 		expiresAt: dialedAt + lifetime - c.drawBetween(lifetime/16, lifetime/8),
 	}
