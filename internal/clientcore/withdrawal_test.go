@@ -60,3 +60,25 @@ func TestAcquisitionStartsAgainAfterItsOutcomeHasExpired(t *testing.T) {
 		expectError(t, h.waitForAcquisition(h.startAcquisition(false)).err, expected)
 	}
 }
+
+func TestNextAcquisitionWaitsForTheWithdrawalOfAnUnknownOne(t *testing.T) {
+	const acquire, resolve, release = api.Operation_OPERATION_LEASE_ACQUIRE, api.Operation_OPERATION_RESOLVE, api.Operation_OPERATION_LEASE_RELEASE
+	h := newHarness(t, 1, Config{})
+	h.Serve = serveNothing
+	first := h.startAcquisition(false)
+	h.Advance(50 * roundTrip)
+	first.Cancel(context.Canceled)
+	expectError(t, h.waitForAcquisition(first).err, ErrUnknown)
+
+	next, isHeld := h.startAcquisition(false), true
+	h.Serve = func(sent attempt) *api.Response {
+		if isHeld = isHeld && sent.Operation != release; isHeld && sent.Operation == acquire {
+			return &api.Response{Status: api.Status_STATUS_LEASE_HELD}
+		}
+		return &api.Response{Token: 7}
+	}
+	for _, sent := range h.GetSent(resolve) {
+		h.Reply(sent, &api.Response{Token: 7})
+	}
+	expectError(t, h.waitForAcquisition(next).err, nil)
+}

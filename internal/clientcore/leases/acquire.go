@@ -287,7 +287,7 @@ func (a *Acquisition) withdraw(result calls.Result) {
 	a.clusterID = unknown.Write.ClusterID
 	resolution := unknown.Write.NewResolveRequest()
 	resolution.Scope = a.options.Scope
-	m.calls.Do(resolution, a.options.TTL, func(outcome calls.Result) {
+	a.call = m.calls.Do(resolution, a.options.TTL, func(outcome calls.Result) {
 		if outcome.Err != nil {
 			if outcome.Response == nil || !failure.IsOutcome(outcome.Response.Status) {
 				a.options.Session.releaseLater(unknown.Write.NewResolveRequest())
