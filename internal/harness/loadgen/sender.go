@@ -278,10 +278,22 @@ func (l *sender) handleEnd(c *call, now time.Duration, err, wrongAnswer error) {
 	if g := l.generator; g.config.StartsCold {
 		if c.request.Kind == history.KindAcquire {
 			g.leases[c.index].isStarting.Store(false)
+			if err == nil && now-c.sentAt > g.ttl/2 {
+				l.renewAtOnce(c.index, now)
+			}
 		} else if c.knownVersion == 0 && errors.Is(err, client.ErrNotFound) {
 			err = nil // The lease may not have been acquired yet. The history's check decides.
 		}
 	}
 	l.recorder.addCall(c, now, err, wrongAnswer)
 	l.pendingCount.Add(-1)
+}
+
+// renewAtOnce follows an acquisition that has taken half of its TTL, as a handle does. The lease could end before its next slot.
+// Any goroutine may call it.
+func (l *sender) renewAtOnce(index int, now time.Duration) {
+	c := l.generator.newLeaseWrite(index)
+	c.sink, c.scheduledAt = l, now
+	l.pendingCount.Add(1)
+	c.start()
 }

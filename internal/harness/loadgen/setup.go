@@ -183,7 +183,13 @@ func (c *call) shouldRepeat(err error) bool {
 }
 
 func (c *call) repeat() {
-	c.repeatCount, c.sentAt = c.repeatCount+1, c.generator.clock.read()
+	c.repeatCount++
+	c.start()
+}
+
+// start sends the call alone.
+func (c *call) start() {
+	c.sentAt = c.generator.clock.read()
 	c.generator.getClient(c.clientID).Start([]*Request{&c.request})
 }
 
