@@ -30,7 +30,7 @@ These runs alternated on a quiet machine, without steal time. The three loads ra
 | 12 nodes with 3,000 packets a second, 30,000 leases | 10,215; 20,448; 10,810; 14,127 | 19,337; 13,147; 21,363; 19,199 |
 
 The 24 were not traced. The last row is the cost: where the network is the limit, the fleet's return starves replication with either build, and the resends probably make that worse.
-It stays a [known issue](../../docs/known-issues.md). Python and Java lack 2 and 3.
+[The invariants of a recovery](../recovery-invariants.md) have since ended those losses, and extended 2 and 3 to every write: 1% of the acquisitions of a cold start had been dropped once, and never sent again.
 
 ## Test
 

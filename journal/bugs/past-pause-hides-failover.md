@@ -11,12 +11,12 @@ Trigger: Nodes have paused for seconds, at any earlier time, while a light clien
 
 ## Cause
 
-Three values from a ping never expire: the windows of the classes that the client does not use, `requestDelay`, and the sample of the round trip. `Pool.Monitor`, `seekEndpoint` and the ping's timeout use them.
+Three values from a ping never expired: the windows of the classes that the client does not use, `requestDelay`, and the sample of the round trip. `Pool.Monitor`, `seekEndpoint` and the ping's timeout used them.
 
 ## Fix
 
-**Open.** Proposed: Give each a lifetime. With one for the first two, the longest waits fell from over 15 s to 2.7 and 3.5 s.
+Each has a lifetime. An unused window or pause lasts for 10 s, and a reported delay for 10 s plus twice its length. Round trips above 200 ms are forgotten after a minute without a sample, unless the path has never been faster.
 
 ## Test
 
-`TestPastPauseDoesNotDelayTheDetectionOfAFailover`, `TestPastPauseDoesNotKeepAnEndpointThatReachesNoOwner`, `TestLateAnswerToAPingDoesNotDelayTheDetectionOfAFailover` are expected failures.
+`TestPastPauseDoesNotDelayTheDetectionOfAFailover`, `TestPastPauseDoesNotKeepAnEndpointThatReachesNoOwner`, `TestLateAnswerToAPingDoesNotDelayTheDetectionOfAFailover`

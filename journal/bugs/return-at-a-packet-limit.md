@@ -1,4 +1,4 @@
-# At a packet limit, the return of all clients starves replication, and the overload can last
+# At a packet limit, the return of all clients starved replication, and the overload could last
 
 ## Found by
 
@@ -6,19 +6,20 @@ An independent test of the limits, by a model.
 
 ## Symptom
 
-Leases with the default TTL end: 7,000 to 17,000 of 30,000 in four runs. Half of all calls can still fail 87 s after the cut.
+Leases with the default TTL ended: 7,000 to 17,000 of 30,000 in four runs. Half of all calls could still fail 87 s after the cut.
 Trigger: All clients are cut off for 5 s, and the nodes' links are near their limit of packets.
 
 ## Cause
 
-Each client resumes with all its owners at once, with pings, probes and joins. Only replication backs off in the shared queues, so commits take seconds. Each renewal that times out then adds a `RESOLVE` without a pause, and no window closes, because the nodes' own queues are empty. So the links stay full.
-
-The test's simulated limit applies only to streams, so its clients use TCP.
+Each client resumed with all its owners at once, with pings, probes and joins. Only replication backs off in the shared queues, so commits took seconds. Each renewal that timed out then added a `RESOLVE` without a pause, and no window closed, because the nodes' own queues were empty. So the links stayed full.
 
 ## Fix
 
-**Open.** Proposed: Spreading the return over 2.5 s, with a window that follows the wait of reads, cut the losses to between 0 and 200 in six runs. It breaks the bound of `TestPingRateOfAnIsolatedWorkerDoesNotDependOnItsOwners`. One budget for all of a client's packets is untried.
+[Five invariants](../recovery-invariants.md): resends by deadline, no needless wait before a renewal, one budget, a return in turns, and windows that follow the link's queue.
+
+**Open** for clients without UDP at a very low packet rate. We did not trace it. Probably their kernels send the outage's backlog on all connections at once, before any rule of the client applies.
 
 ## Test
 
-`TestClusterAtAPacketLimitRecoversFromAClientOutage` is an expected failure.
+`TestFleetAtAPacketLimitKeepsItsLeasesAndRecoversFromAnOutage`: the old rules lose 847 of 2,250 leases, and have a p99 of 15 s afterwards. `recovery_test.go` in `internal/clientcore` and `link_window_test.go` test each rule.
+`TestClusterAtAPacketLimitRecoversFromAClientOutage`, whose clients use TCP, remains an expected failure.

@@ -17,6 +17,8 @@ const (
 	// congestionSlowdown divides all gains with time, and those of queries with responses, while nodes are congested.
 	// A light client then adds less than its own calls.
 	congestionSlowdown = 4
+	// CongestionDuration is the time for which a sign of congestion counts. It spans a light client's renewals.
+	CongestionDuration = 10 * time.Second
 	// minTokenFraction exceeds the rounding error of a token count.
 	minTokenFraction = 1e-6
 )
@@ -44,9 +46,11 @@ func New(clock scheduler.Clock) *Budget {
 }
 
 // MarkCongested slows the budget until expiry.
-func (b *Budget) MarkCongested(expiry time.Duration) { b.congestedUntil = expiry }
+func (b *Budget) MarkCongested(expiry time.Duration) {
+	b.congestedUntil = max(b.congestedUntil, expiry)
+}
 
-// IsCongested reports whether the last MarkCongested is in force.
+// IsCongested reports whether a MarkCongested is in force.
 func (b *Budget) IsCongested(now time.Duration) bool { return now < b.congestedUntil }
 
 func (b *Budget) getSlowdown(now time.Duration) float64 {

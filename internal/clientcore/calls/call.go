@@ -85,6 +85,8 @@ type progress struct {
 	hasEndedLease        bool
 	// skipsBarriers is true if no further barrier applies to the call.
 	skipsBarriers bool
+	// isOverdueRenewal is true while the call is in Engine.overdueRenewals.
+	isOverdueRenewal bool
 	// hasToken is true if the retry budget has paid for an attempt.
 	hasToken            bool
 	timer               scheduler.Timer

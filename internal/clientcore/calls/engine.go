@@ -84,6 +84,9 @@ type Engine struct {
 	prefixBarriers      []*prefixBarrier
 	// keyedWrites holds the unresolved writes with an idempotency key, under each of their keys.
 	keyedWrites map[string][]*keyedWrite
+	// releasedRenewals holds the calls that have waited for one of overdueRenewals, until their dispatch.
+	overdueRenewals  map[leaseName]*overdueRenewal
+	releasedRenewals callSet
 	// coalescedReads is nil until the first GET.
 	coalescedReads *leaderTable
 	isClosed       bool
@@ -93,11 +96,12 @@ type Engine struct {
 func New(timers *scheduler.Scheduler, router *routes.Router, control *flow.Control, budget *budget.Budget, config Config) *Engine {
 	e := &Engine{
 		scheduler: timers, router: router, flow: control, budget: budget, config: config,
-		behaviors:   indexBehaviors(config.Behaviors),
-		clientID:    timers.Random.Uint64() | 1,
-		superseded:  supersededAttempts{},
-		barriers:    map[string]*barrier{},
-		keyedWrites: map[string][]*keyedWrite{},
+		behaviors:       indexBehaviors(config.Behaviors),
+		clientID:        timers.Random.Uint64() | 1,
+		superseded:      supersededAttempts{},
+		barriers:        map[string]*barrier{},
+		overdueRenewals: map[leaseName]*overdueRenewal{},
+		keyedWrites:     map[string][]*keyedWrite{},
 	}
 	e.attemptsTimer.Value = scheduler.Func(e.checkAttempts)
 	e.retryTimer.Value = scheduler.Func(e.releaseRetries)
@@ -114,7 +118,7 @@ func (e *Engine) CountRenewals() int { return e.renewalCount }
 
 // IsIdle reports whether the Engine keeps nothing for any call.
 func (e *Engine) IsIdle() bool {
-	return e.budget.CallCount+e.attempts.count+len(e.superseded)+len(e.barriers)+len(e.keyedWrites) == 0
+	return e.budget.CallCount+e.attempts.count+len(e.superseded)+len(e.barriers)+len(e.keyedWrites)+len(e.overdueRenewals) == 0
 }
 
 // Close ends every call, and every task of the scheduler, with ErrClosed. Later calls end in the same way.
@@ -141,7 +145,12 @@ func (e *Engine) abandonCluster(cause error) {
 			e.removeKeyedWrite(write)
 		}
 	}
-	calls = appendFollowers(calls)
+	for _, call := range calls {
+		if call.isOverdueRenewal {
+			calls = append(calls, e.overdueRenewals[call.getLeaseName()].later.list()...)
+		}
+	}
+	calls = appendFollowers(append(calls, e.releasedRenewals.list()...))
 	for _, call := range calls {
 		e.detach(call)
 		call.state = stateAbandoned

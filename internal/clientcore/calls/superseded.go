@@ -1,6 +1,9 @@
 package calls
 
-import "github.com/epochkv/epochkv/api"
+import (
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/failure"
+)
 
 // A write that waits for its commit can look lost, because probes and other writes pass it. Its next attempt then waits
 // as long again. All attempts have one request ID, so the success of any is the outcome. A failure covers only its attempt.
@@ -38,20 +41,22 @@ func (a supersededAttempts) remove(call *Call) {
 	call.laterCallIDs = nil
 }
 
-// handleSupersededAnswer ends a write if response is the success of its superseded attempt.
+// handleSupersededAnswer ends a write if response is the success of its superseded attempt, and a RESOLVE with any
+// outcome, because the owner has stored that.
 func (e *Engine) handleSupersededAnswer(response *api.Response) {
 	call := e.superseded[response.CallId]
 	if call == nil {
 		return
 	}
-	if !call.isWrite || response.Status != api.Status_STATUS_OK || call.route == nil {
+	isFinal := response.Status == api.Status_STATUS_OK || call.Request.Operation == api.Operation_OPERATION_RESOLVE
+	if !call.isWrite || !isFinal || call.route == nil {
 		if len(call.laterCallIDs) == 0 {
 			e.superseded.remove(call)
 		}
 		return
 	}
 	owner := call.route.Owner
-	e.finish(call, response, nil)
+	e.finish(call, response, failure.GetStatusError(response.Status, response.Message))
 	e.flow.ReleaseCalls(owner)
 }
 

@@ -51,6 +51,7 @@ func (e *Engine) checkAttempts() {
 // markOverdue leaves the attempt of call to the router. Until its resend deadline the call costs nothing more.
 func (e *Engine) markOverdue(call *Call) {
 	call.flow.HandleDelay()
+	e.addOverdueRenewal(call)
 	timeout := call.flow.GetTimeout()
 	if call.isRenewal {
 		timeout = min(timeout, pool.GetMaxRenewalDeferral(call.getCallerDeadline()-call.dueAt))

@@ -187,7 +187,7 @@ func (c *Control) HandleResponse(entry *Entry, response *api.Response, latency, 
 		entry.owner.windows[classBackground].scaleBacklog(latency < c.resumption.promptLatency)
 	}
 	if len(c.resumption.awaited) > 0 {
-		c.recordResumedAnswer(entry.owner, latency, now)
+		c.recordResumedAnswer(entry.owner, now)
 	}
 	if entry.class == classCall && response.Window == 0 {
 		entry.owner.prefersNewReads = false
@@ -232,7 +232,9 @@ type node struct {
 
 // IsLimited implements pool.Load.
 func (p *node) IsLimited() bool {
-	return p.pause.length != 0 || slices.ContainsFunc(p.windows[:], func(w window) bool { return w.size != 0 })
+	now := p.control.scheduler.Now()
+	return p.pause.length != 0 && now < p.pause.endsAt+limitLifetime ||
+		slices.ContainsFunc(p.windows[:], func(w window) bool { return w.size != 0 && !w.isExpired(now) })
 }
 
 // HandlePing implements pool.Load. A ping passes the queues, so it tells the windows long before any other answer.
@@ -241,7 +243,7 @@ func (p *node) HandlePing(response *api.Response) {
 	copy(sizes[:], response.Windows)
 	for class, size := range sizes {
 		w := &p.windows[class]
-		w.setSize(int(size))
+		w.setSize(int(size), p.control.scheduler.Now())
 		w.markSilent() // The client pings only while a response is overdue.
 		w.latency = max(w.latency, time.Duration(response.RequestDelayMs)*time.Millisecond)
 	}

@@ -16,8 +16,10 @@ import (
 const staleAge = 500 * time.Millisecond
 
 var (
-	errOverloaded = errors.New("the key's owner is overloaded")
-	errReplaced   = fmt.Errorf("%w: a later renewal of the lease has replaced this one in the queue for its overloaded owner",
+	// ErrOverloaded is the reason for which a call is held.
+	ErrOverloaded = errors.New("the key's owner is overloaded")
+	// ErrReplaced ends a renewal for which Replaces holds.
+	ErrReplaced = fmt.Errorf("%w: a later renewal of the lease has replaced this one in the queue for its overloaded owner",
 		failure.ErrTooManyRequests)
 )
 
@@ -34,13 +36,16 @@ func (c *Control) Hold(call *Entry, owner *pool.Peer, now time.Duration) (isHeld
 	if p.congestedTarget != nil {
 		c.checkCongestion(p)
 	}
-	if w := &p.windows[call.class]; !w.isSizeKnown && now-call.startedAt >= pool.MinOverdueDelay {
+	switch w := &p.windows[call.class]; {
+	case !w.isSizeKnown && now-call.startedAt >= pool.MinOverdueDelay:
 		w.markSilent() // The calls that have waited for a handshake or a route would otherwise all leave at once.
+	case w.size != 0 && w.isExpired(now) && !p.hasHeldCalls():
+		w.size, w.latency, w.isSilent = 0, 0, false
 	}
 	if call.isAdmitted || call.isExempt || call.request.WaitMs > 0 {
 		return false
 	}
-	if p.isWaiting || call.startedAt < c.resumption.startedAt {
+	if p.isWaiting || call.startedAt < c.resumption.startedAt+staleAge {
 		c.joinResumption(p, call, now)
 	}
 	if len(p.held[call.class]) == 0 && p.hasRoom(call.class, now) && now >= p.getBacklogWait(call) {
@@ -60,10 +65,10 @@ func (c *Control) Hold(call *Entry, owner *pool.Peer, now time.Duration) (isHeld
 		p.firstStartedAt = min(p.firstStartedAt, call.startedAt)
 	}
 	call.joinQueue(&p.held[call.class], call.rank)
-	call.call.Wait(errOverloaded)
+	call.call.Wait(ErrOverloaded)
 	c.scheduleRelease(p, now)
 	if replaced != nil {
-		replaced.call.Fail(errReplaced)
+		replaced.call.Fail(ErrReplaced)
 	}
 	return true
 }
@@ -86,8 +91,7 @@ func (c *Control) rankCall(call *Entry, now time.Duration) time.Duration {
 func (p *node) addRenewal(call *Entry) (replaced *Entry) {
 	id := call.getLeaseID()
 	if earlier := p.heldRenewals[id]; earlier != nil {
-		if call.startedAt-earlier.startedAt < staleAge || earlier.call.MayHaveUnknownOutcome() ||
-			!bytes.Equal(earlier.request.Key, call.request.Key) || earlier.request.HasValue && !call.request.HasValue {
+		if !call.Replaces(earlier) {
 			return nil
 		}
 		call.rank, call.waitingSince, replaced = min(call.rank, earlier.rank), earlier.waitingSince, earlier
@@ -97,6 +101,13 @@ func (p *node) addRenewal(call *Entry) (replaced *Entry) {
 	}
 	p.heldRenewals[id] = call
 	return replaced
+}
+
+// Replaces reports whether the renewal e makes earlier needless, which is a call that waits for an overloaded owner.
+func (e *Entry) Replaces(earlier *Entry) bool {
+	return e.startedAt-earlier.startedAt >= staleAge && earlier.request.IsRenewal() && e.getLeaseID() == earlier.getLeaseID() &&
+		bytes.Equal(earlier.request.Key, e.request.Key) && (e.request.HasValue || !earlier.request.HasValue) &&
+		!earlier.call.MayHaveUnknownOutcome()
 }
 
 func (e *Entry) joinQueue(queue *scheduler.Heap[*Entry], rank time.Duration) {
@@ -155,7 +166,7 @@ func (c *Control) releaseHeldCalls(p *node) {
 			if !p.hasRoom(class, now) || now < p.getBacklogWait(call) {
 				break
 			}
-			if class != classRenewal && (w.size != 0 || w.backlogSize != 0) && call.isTooLate(w.latency, now) {
+			if class != classRenewal && (w.size != 0 || w.backlogSize != 0) && call.isTooLate(w, now) {
 				call.joinQueue(&p.late, -call.call.GetDeadline())
 				continue
 			}
@@ -175,7 +186,7 @@ func (c *Control) releaseHeldCalls(p *node) {
 func (p *node) maySendLate(call *Entry, now time.Duration) bool {
 	w := &p.windows[call.class]
 	return p.windows[classCall].size == 0 && p.hasRoom(call.class, now) &&
-		(!call.isTooLate(w.latency, now) || w.activeCount == 0 && !call.isWrite)
+		(!call.isTooLate(w, now) || w.activeCount == 0 && !call.isWrite)
 }
 
 func (e *Entry) admit() {
@@ -198,8 +209,10 @@ func (p *node) isStale(read *Entry, now time.Duration) bool {
 }
 
 // isTooLate reports whether the held call is in the second half of its time, and an answer would not come in the rest.
-func (e *Entry) isTooLate(latency, now time.Duration) bool {
-	return e.call.GetDeadline()-now < min(2*latency, now-e.startedAt)
+// That needs a current latency in w, whose last may be the age of a lost attempt. A write that is in doubt can only gain.
+func (e *Entry) isTooLate(w *window, now time.Duration) bool {
+	isLatencyCurrent := w.activeCount > 0 || now-w.answeredAt < minTimeout
+	return isLatencyCurrent && e.call.GetDeadline()-now < min(2*w.latency, now-e.startedAt) && !e.call.MayHaveUnknownOutcome()
 }
 
 // moveToBackground lets newer calls pass a read, here and at the owner. They are then prompt as soon as an overload

@@ -8,6 +8,9 @@ const (
 	maxTimeout = 8 * time.Second
 )
 
+// limitLifetime is the time for which an unused window or pause lasts.
+const limitLifetime = 10 * time.Second
+
 // silentSize bounds a window while its owner is silent. A larger one dates from before the present queue delay.
 const silentSize = 4
 
@@ -23,8 +26,9 @@ type window struct {
 	// activeCount includes the earlier ones. It bounds inFlightCount, which cannot tell which of them have ended.
 	activeCount int
 	// latency is that of the last answer, or the age of an attempt that has had none since.
-	latency    time.Duration
-	answeredAt time.Duration
+	latency time.Duration
+	// answeredAt is the time of the last answer, and sizedAt that of the last size.
+	answeredAt, sizedAt time.Duration
 	// isSilent is set from an attempt's delay until the owner next sends a size. isSizeKnown is set by the first.
 	isSilent, isSizeKnown bool
 }
@@ -47,7 +51,14 @@ func (w *window) scaleBacklog(isPrompt bool) {
 // markSilent has no effect if the owner has sent no limit. The attempt may then wait for one partition's quorum.
 func (w *window) markSilent() { w.isSilent = w.size != 0 || !w.isSizeKnown }
 
-func (w *window) setSize(size int) { w.size, w.isSilent, w.isSizeKnown = size, false, true }
+func (w *window) setSize(size int, now time.Duration) {
+	w.size, w.isSilent, w.isSizeKnown, w.sizedAt = size, false, true, now
+}
+
+// isExpired reports whether size and latency are too old to describe the owner. A light client may not use a class for hours.
+func (w *window) isExpired(now time.Duration) bool {
+	return w.activeCount == 0 && now-w.sizedAt >= limitLifetime
+}
 
 func (w *window) addAttempt() (number int) {
 	w.sentCount++
@@ -68,5 +79,5 @@ func (w *window) handleAnswer(number, size int, latency, now time.Duration) {
 	w.answeredNumber = max(w.answeredNumber, number)
 	w.inFlightCount = min(w.inFlightCount, w.sentCount-w.answeredNumber)
 	w.latency, w.answeredAt = latency, now
-	w.setSize(size)
+	w.setSize(size, now)
 }

@@ -83,7 +83,7 @@ func (p *Pool) Monitor(peer *Peer, dueAt, renewalDeadline time.Duration) (nextAt
 	delay := p.getOverdueDelay(peer) + min(p.GetExpectedDelay(peer), maxPingDeferral)
 	// A light client's last window can be from a short stall long ago, so it does not defer a renewal's first ping.
 	if peer.IsBusy() && (renewalDeadline == 0 || peer.pingedAt > dueAt) {
-		delay = max(delay, busyPingInterval, min(2*peer.requestDelay, 4*busyPingInterval))
+		delay = max(delay, busyPingInterval, min(2*peer.GetRequestDelay(now), 4*busyPingInterval))
 	}
 	since := max(dueAt, peer.pingedAt)
 	if renewalDeadline != 0 {
@@ -150,8 +150,13 @@ func (p *Pool) HandlePingAnswer(sender *Peer, response *api.Response) (isPingAns
 	return true
 }
 
-// GetRequestDelay returns the time for which the node has kept requests, according to its last answer to a ping.
-func (p *Peer) GetRequestDelay() time.Duration { return p.requestDelay }
+// GetRequestDelay returns the time for which the node has kept requests, according to a recent answer to a ping, or 0.
+func (p *Peer) GetRequestDelay(now time.Duration) time.Duration {
+	if now-p.answeredPingAt >= requestDelayLifetime+2*p.requestDelay {
+		return 0
+	}
+	return p.requestDelay
+}
 
 // IsLost reports whether a ping shows that the node no longer has the request whose response was due at dueAt.
 func (p *Peer) IsLost(dueAt time.Duration) bool {

@@ -1,6 +1,10 @@
 package pool
 
-import "time"
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/internal/clientcore/budget"
+)
 
 // journal/pings-and-route-subscriptions.md has the reasons for these values.
 const (
@@ -9,6 +13,8 @@ const (
 	// minPingTimeout and maxPingTimeout bound the wait for a ping's answer beyond the mean round trip, and in all.
 	minPingTimeout = 50 * time.Millisecond
 	maxPingTimeout = 8 * time.Second
+	// lateSampleLifetime exceeds the interval of a client's renewals, so a path that stays slow keeps its estimate.
+	lateSampleLifetime = time.Minute
 	// MinTimeout is the least time from a request to the suspicion of its node.
 	MinTimeout = MinOverdueDelay + minPingTimeout
 )
@@ -17,6 +23,15 @@ const (
 type TimeoutEstimator struct {
 	mean, deviation time.Duration
 	sampledAt       time.Duration
+	// promptMean and promptDeviation are the values after the last answer within MinOverdueDelay, or 0.
+	promptMean, promptDeviation time.Duration
+}
+
+// forgetLateSamples discards the samples since the last prompt answer, once the last of them is older than lateSampleLifetime.
+func (e *TimeoutEstimator) forgetLateSamples(now time.Duration) {
+	if e.promptMean != 0 && now-e.sampledAt >= lateSampleLifetime {
+		e.mean, e.deviation = e.promptMean, e.promptDeviation
+	}
 }
 
 func (e *TimeoutEstimator) getPingTimeout() time.Duration {
@@ -39,6 +54,9 @@ func (e *TimeoutEstimator) addSample(sentAt, now time.Duration) {
 	difference := min(now-sentAt, 2*e.GetTimeout()) - e.mean
 	e.deviation += (difference.Abs() - e.deviation) / 4
 	e.mean += difference / 8
+	if now-sentAt < MinOverdueDelay {
+		e.promptMean, e.promptDeviation = e.mean, e.deviation
+	}
 }
 
 // limitToPromptAnswer follows an answer within MinOverdueDelay, which shows that longer samples were outages.
@@ -65,13 +83,16 @@ func (p *Pool) RecordAnswer(peer *Peer, sentAt, now time.Duration) {
 // RecordPause takes a window or a retry_after_ms. Such a node may lack the time or the packets to answer a ping promptly.
 func (p *Pool) RecordPause(pause, now time.Duration) {
 	p.pause, p.pauseExpiresAt = pause, now+pause+requestDelayLifetime
-	p.Budget.MarkCongested(p.pauseExpiresAt)
+	p.Budget.MarkCongested(now + budget.CongestionDuration)
 }
 
 // getPingTimeout uses the samples of all nodes too, because a light client has few from each.
 func (p *Pool) getPingTimeout(peer *Peer) time.Duration {
+	now := p.scheduler.Now()
+	peer.Latency.forgetLateSamples(now)
+	p.Latency.forgetLateSamples(now)
 	timeout := max(peer.Latency.getPingTimeout(), p.Latency.getPingTimeout())
-	if p.scheduler.Now() < p.pauseExpiresAt {
+	if now < p.pauseExpiresAt {
 		timeout += p.pause + UnreachableDelay
 	}
 	return timeout

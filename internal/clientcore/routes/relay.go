@@ -54,7 +54,7 @@ func (r *Router) seekEndpoint(route *Route, now time.Duration) {
 	since := max(route.failingSince, r.endpointFoundAt)
 	switch endpoint := r.endpoint; {
 	case endpoint.IsSuspected() || !r.hasElapsed(since, pool.UnreachableDelay, now):
-	case !r.hasElapsed(since, 2*(pool.UnreachableDelay+endpoint.GetRequestDelay()), now):
+	case !r.hasElapsed(since, 2*(pool.UnreachableDelay+endpoint.GetRequestDelay(now)), now):
 		// An outcome would show that the endpoint reaches the owner, and that the calls only wait for their commits.
 		r.probeThrough([]*pool.Peer{endpoint}, route, now)
 	case len(r.pool.ListEndpoints()) == 1 && !endpoint.IsMember && r.hasElapsed(endpoint.DialedAt, 2*pool.UnreachableDelay, now):

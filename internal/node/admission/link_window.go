@@ -7,6 +7,10 @@ import (
 	"github.com/epochkv/epochkv/api"
 )
 
+// maxCongestedWindow bounds the window above targetDelay. A larger one limits no client of a fleet, and a link's queue
+// overflows before the window has shrunk from maxWindow.
+const maxCongestedWindow = 64
+
 // linkWindow limits the clients' calls while packets queue on the node's link. Replication shares that link, and its
 // connections yield to any loss, whereas the clients' datagrams do not. See journal/recovery-invariants.md.
 type linkWindow struct {
@@ -30,6 +34,9 @@ func (l *linkWindow) advance(now time.Duration) {
 	case now-l.observedAt >= idleTimeout:
 		l.size = 0
 	case now-l.adjustedAt >= controlInterval && l.observedAt > l.adjustedAt:
+		if l.delay > targetDelay {
+			l.size = min(cmp.Or(l.size, maxCongestedWindow), maxCongestedWindow)
+		}
 		l.size, l.adjustedAt = scaleWindow(l.size, l.delay), now
 	}
 }

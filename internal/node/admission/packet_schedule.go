@@ -12,6 +12,8 @@ const (
 	targetNetworkDelay = 80 * time.Millisecond
 	// From minLinkQueueDelay on in the shortest round trip, the queue is on the node's own link, or on all.
 	minLinkQueueDelay = targetNetworkDelay * 3 / 4
+	// For linkQueueDuration after that, the slower round trips count too, because replication has a backlog.
+	linkQueueDuration = 2 * time.Second
 	// A limit starts at initialRateShare of the highest rate so far. It stays above minRateShare of that, which bounds the
 	// harm if the path has only become longer.
 	initialRateShare = 0.5
@@ -41,8 +43,8 @@ type packetSchedule[Source comparable] struct {
 	// roundTripSum and roundTripCount cover the current interval.
 	roundTripSum   time.Duration
 	roundTripCount int
-	// linkDelay is the last interval's mean network delay if all its round trips had a queue, and otherwise 0.
-	linkDelay time.Duration
+	// linkDelay is the last interval's mean network delay until linkQueueExpiry, and otherwise 0.
+	linkDelay, linkQueueExpiry time.Duration
 	// The rates are in batches a second. rateLimit is 0 while there is none.
 	rate, peakRate, rateLimit float64
 	// The reservations of batches end at reservedUntil, and those of new clients at newClientsUntil.
@@ -66,8 +68,11 @@ func (p *packetSchedule[Source]) ObserveRoundTrip(now, roundTrip, queueDelay tim
 	const baseDriftDivisor = 2000
 	p.baseRoundTrip = min(p.baseRoundTrip+elapsed/baseDriftDivisor, p.minRoundTrip)
 	networkDelay := max(p.minRoundTrip-p.baseRoundTrip-queueDelay, 0)
-	if p.linkDelay = 0; networkDelay >= minLinkQueueDelay {
-		p.linkDelay = networkDelay + meanRoundTrip - p.minRoundTrip
+	if networkDelay >= minLinkQueueDelay {
+		p.linkQueueExpiry = now + linkQueueDuration
+	}
+	if p.linkDelay = 0; now < p.linkQueueExpiry {
+		p.linkDelay = max(meanRoundTrip-p.baseRoundTrip-queueDelay, 0)
 	}
 	p.recentDelay += (min(networkDelay, targetNetworkDelay) - p.recentDelay) / 16
 	p.rate += (float64(p.batchCount)/elapsed.Seconds() - p.rate) / 4

@@ -123,6 +123,9 @@ func (s *simulation) sendDatagram(l *link, deliver func()) {
 	if s.isCut(l) || s.drawBool(s.getPathFault(l).lossProbability) || (!s.isHealed && s.drawBool(s.config.lossProbability)) {
 		return
 	}
+	if limit := l.receiver.packetLimit; limit != nil && limit.datagramSenders[l.sender] {
+		deliver = limit.wrapDatagram(deliver)
+	}
 	s.schedule(s.drawLatency(l), deliver)
 	if !s.isHealed && s.drawBool(s.config.duplicateProbability) {
 		s.schedule(s.drawLatency(l)+s.drawDuration(time.Microsecond, s.config.maxDelay), deliver)

@@ -15,6 +15,8 @@ type packetLimit struct {
 	// packetTime is the inverse of the rate. emptyAt is the time at which the last queued packet leaves.
 	packetTime, emptyAt time.Duration
 	flows               map[*stream]*packetFlow
+	// datagramSenders holds the clients whose datagrams count too.
+	datagramSenders map[*endpoint]bool
 }
 
 // packetFlow is the state of one stream at a packetLimit.
@@ -29,6 +31,28 @@ type packetFlow struct {
 func (s *simulation) limitPackets(packetsPerSecond int) {
 	for _, m := range s.nodes {
 		m.packetLimit = &packetLimit{simulation: s, packetTime: time.Second / time.Duration(packetsPerSecond), flows: map[*stream]*packetFlow{}}
+	}
+}
+
+// limitAllPackets is limitPackets for the clients' datagrams too.
+func (s *simulation) limitAllPackets(packetsPerSecond int) {
+	s.limitPackets(packetsPerSecond)
+	senders := map[*endpoint]bool{}
+	for _, c := range s.clients {
+		senders[&c.endpoint] = true
+	}
+	for _, m := range s.nodes {
+		m.packetLimit.datagramSenders = senders
+	}
+}
+
+// wrapDatagram returns the function to call at the arrival of a client's datagram.
+func (l *packetLimit) wrapDatagram(deliver func()) func() {
+	return func() {
+		var flow packetFlow
+		if l.enqueuePacket(&flow) {
+			l.simulation.schedule(flow.leavesAt-l.simulation.now, deliver)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // reportPause makes each node answer a ping as after a pause of 8 s. Prompt reads then follow for ten minutes.
@@ -20,7 +19,6 @@ func (h *harness) reportPause(addresses ...string) {
 }
 
 func TestPastPauseDoesNotDelayTheDetectionOfAFailover(t *testing.T) {
-	issue := xfail.Mark(t)
 	measureFailover := func(paused ...string) time.Duration {
 		h := newHarness(t, 1, Config{})
 		h.warmUp()
@@ -30,12 +28,11 @@ func TestPastPauseDoesNotDelayTheDetectionOfAFailover(t *testing.T) {
 		return h.measureWait(h.start(newGet("k"), 0))
 	}
 	if wait, usualWait := measureFailover("a"), measureFailover(); wait > usualWait+time.Second {
-		issue.Errorf("a read waits %v for a failover ten minutes after a pause, expected about %v", wait, usualWait)
+		t.Errorf("a read waits %v for a failover ten minutes after a pause, expected about %v", wait, usualWait)
 	}
 }
 
 func TestPastPauseDoesNotKeepAnEndpointThatReachesNoOwner(t *testing.T) {
-	issue := xfail.Mark(t)
 	measureCut := func(isPaused bool) time.Duration {
 		h := newSingleConnectionHost(t, "a", "b", "c")
 		endpoint := h.getFirstEndpoint()
@@ -47,12 +44,11 @@ func TestPastPauseDoesNotKeepAnEndpointThatReachesNoOwner(t *testing.T) {
 	}
 	expectAtMost(t, "wait without a pause", measureCut(false), 10*time.Second)
 	if wait := measureCut(true); wait > 10*time.Second {
-		issue.Errorf("a read waits %v ten minutes after a pause, expected at most 10s", wait)
+		t.Errorf("a read waits %v ten minutes after a pause, expected at most 10s", wait)
 	}
 }
 
 func TestLateAnswerToAPingDoesNotDelayTheDetectionOfAFailover(t *testing.T) {
-	issue := xfail.Mark(t)
 	measureFailover := func(pause time.Duration) time.Duration {
 		h := newHarness(t, 1, Config{})
 		h.warmUp()
@@ -65,6 +61,6 @@ func TestLateAnswerToAPingDoesNotDelayTheDetectionOfAFailover(t *testing.T) {
 		return h.measureWait(h.start(newGet("k"), 0))
 	}
 	if wait, usualWait := measureFailover(3*time.Second), measureFailover(0); wait > 2*usualWait {
-		issue.Errorf("a read waits %v for a failover ten minutes after a pause, expected about %v", wait, usualWait)
+		t.Errorf("a read waits %v for a failover ten minutes after a pause, expected about %v", wait, usualWait)
 	}
 }

@@ -1,0 +1,39 @@
+//go:build !race
+
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/controller/fsm"
+)
+
+// TestFleetAtAPacketLimitKeepsItsLeasesAndRecoversFromAnOutage has workers that renew with values, on a fixed schedule.
+func TestFleetAtAPacketLimitKeepsItsLeasesAndRecoversFromAnOutage(t *testing.T) {
+	const nodeCount, packetsPerSecond, callsPerSecond, outage = 12, 520, 1950, 9 * time.Second
+	t.Parallel()
+	runSeeds(t, Scenario{run: func(s *simulation) {
+		s.clientsUseDatagrams, s.ticketLifetime = true, time.Hour
+		f := s.startFleetOnNodes(nodeCount, 10, fsm.Policy{})
+		f.schedulers = f.schedulers[:3]
+		stopMainJob := f.startMainJob(callsPerSecond, mainJobReadShare)
+		s.runFor(time.Second)
+		s.limitAllPackets(packetsPerSecond)
+		before := f.runPeriod(3 * time.Second)
+		s.runFor(2 * time.Second)
+		s.require(!before.hasFailure(), "the cluster does not sustain the load before the outage: %v", before)
+		for _, c := range slices.Concat(f.workers, f.schedulers) {
+			s.isolate(&c.endpoint, outage)
+		}
+		s.runFor(outage + 12*time.Second)
+		after := f.runPeriod(5 * time.Second)
+		stopMainJob()
+		lostCount := s.counters["fleet.lost_leases"]
+		s.require(lostCount == 0, "%d leases have ended after an outage of %v, expected none", lostCount, outage)
+		s.require(!after.hasFailure() && after.getRenewalP99() < time.Second, "no recovery 12 s after the outage: %v", after)
+		s.limitPackets(1_000_000)
+	}}, cmp.Or(*seedCount, 1))
+}
