@@ -15,7 +15,7 @@ func (m *Machine) RaiseClusterVersion(groupVersion ids.ClusterVersion) {
 		return
 	}
 	// A registration that applies first voids the change, and would leave a command that the earlier release cannot read.
-	if len(m.leader.registrar.proposedNames) > 0 {
+	if len(m.leader.registrar.proposedNames) > 0 || m.leader.mayLackNodes() {
 		return
 	}
 	version := groupVersion
@@ -27,6 +27,12 @@ func (m *Machine) RaiseClusterVersion(groupVersion ids.ClusterVersion) {
 	if obstacle, _ := m.findMigrationObstacle(); version > m.ClusterVersion && obstacle == "" {
 		m.leader.proposeClusterVersion(version)
 	}
+}
+
+// mayLackNodes reports whether a recovery or a rollback can have lost nodes that the registry has yet to adopt.
+// A migration adopts none.
+func (l *leader) mayLackNodes() bool {
+	return !l.IsMigrating() && (len(l.Nodes) == 0 || !l.health.HasAwaitedReports() || l.LacksPartitions())
 }
 
 // observeClusterVersion repeats a lost raise of the cluster version, which summary shows. Every process supported it.

@@ -66,3 +66,37 @@ func TestDowngradeDuringVersionChangeCancelsIt(t *testing.T) {
 	c.restartWithVersion(5, c.nodes[0])
 	c.expectVersionAfterRaise(5, 5, "that node was upgraded again")
 }
+
+func TestRecoveredControllerRaisesNoVersionAboveANode(t *testing.T) {
+	for name, selectOutdated := range map[string]func(c *modelCluster, member, spare *modelNode) (outdated *modelNode){
+		"running member":            func(_ *modelCluster, member, _ *modelNode) *modelNode { return member },
+		"running node without copy": func(_ *modelCluster, _, spare *modelNode) *modelNode { return spare },
+		"all members stopped": func(c *modelCluster, member, spare *modelNode) *modelNode {
+			for _, n := range c.nodes {
+				if n != spare {
+					n.kill()
+				}
+			}
+			return member
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newVersion4Cluster(t, 4)
+			c.restartWithVersion(5, c.nodes...)
+			p, _, member, _ := c.getMembers()
+			outdated := selectOutdated(c, member, c.findNonMember(p))
+			outdated.maxVersion = 4
+			c.recoverController()
+			for range 100 {
+				c.expectVersionAfterRaise(5, 4, "one node is not upgraded")
+				c.run(100 * time.Millisecond)
+			}
+			c.restartWithVersion(5, c.nodes...)
+			c.run(5 * time.Second)
+			c.expectVersionAfterRaise(5, 5, "every process is upgraded")
+			if !c.leader.IsInDoubt(c.getPartition(1)) {
+				t.Errorf("record %v under doubt %d, expected the adopted epoch in doubt", c.getPartition(1).Info, c.leader.Doubt)
+			}
+		})
+	}
+}

@@ -45,8 +45,15 @@ func TestLeaderOfVersion4PlacesOnlyAfterABootstrapInItsTerm(t *testing.T) {
 
 func TestRaiseToVersion5WithoutPartitionsRaisesADoubt(t *testing.T) {
 	c := loseVersion4Placement(t)
-	c.expectVersionAfterRaise(5, 5, "no node is registered")
+	c.run(5 * time.Second)
+	c.expectVersionAfterRaise(5, 4, "no node is registered")
 	c.expectNoPlacementBesideNewNodes()
+	c.restartWithVersion(5, c.nodes[3:]...)
+	c.expectVersionAfterRaise(5, 5, "only new nodes are registered")
+	c.run(5 * time.Second)
+	if c.leader.Doubt == 0 || c.leader.Partitions.Len() != 0 {
+		t.Fatalf("doubt %d and %d partitions after the raise, expected a doubt and 0", c.leader.Doubt, c.leader.Partitions.Len())
+	}
 	c.restartWithVersion(5, c.nodes[:3]...)
 	c.waitUntil(5*time.Second, "the adoption of the partition", func() bool { return c.leader.Partitions.Len() == 1 })
 	if p := c.getPartition(1); !c.leader.IsInDoubt(p) || c.leader.Placement != 0 {

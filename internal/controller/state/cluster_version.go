@@ -31,7 +31,8 @@ func (s *State) applyVersionChange(change *wire.VersionChange) {
 	if previous < ids.ClusterVersion5 && s.ClusterVersion >= ids.ClusterVersion5 {
 		s.publishEarlierNodeChanges()
 		// No election below version 5 has proven that the map is empty because the cluster is new.
-		if s.Partitions.Len() == 0 {
+		// A recovery can have taken its version, and the map, from outdated disks.
+		if s.Partitions.Len() == 0 || s.Identity.IsRecovered() {
 			s.raiseDoubt()
 		}
 	}
