@@ -69,14 +69,19 @@ func (c *checker) checkWait(operation *trace.Operation, keys []string) {
 	}
 }
 
-// followsEqualWrite reports whether operation is unknown because it could be the repetition of another call,
-// and the trace has such a call, which may have applied.
+// isPossibleRepetition reports whether operation has applied nothing, and is unknown because it could repeat another call.
+func isPossibleRepetition(operation *trace.Operation) bool {
+	return operation.Result.Outcome == trace.Unknown && strings.Contains(operation.Result.Error, "repetition of an equal write")
+}
+
+// followsEqualWrite reports whether operation is a possible repetition without an idempotency key, and the trace has an
+// equal call that may have applied.
 func (c *checker) followsEqualWrite(operation *trace.Operation) bool {
 	const maxRepetitionAge = 30 * time.Second
-	return strings.Contains(operation.Result.Error, "repetition of an equal write") &&
+	return isPossibleRepetition(operation) && operation.Request.IdempotencyKey == "" &&
 		slices.ContainsFunc(c.trace.Operations, func(other *trace.Operation) bool {
-			mayHaveApplied := other.Result.Outcome == trace.OK || !other.Result.Outcome.IsFinal()
-			return other != operation && mayHaveApplied && other.Call < operation.Return && operation.Call-other.Return < maxRepetitionAge &&
+			mayHaveApplied := other.Result.Outcome == trace.OK || other.Result.Outcome == trace.Unknown && !isPossibleRepetition(other)
+			return mayHaveApplied && other.Call < operation.Return && operation.Call-other.Return < maxRepetitionAge &&
 				reflect.DeepEqual(other.Request, operation.Request)
 		})
 }

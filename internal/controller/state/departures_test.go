@@ -58,3 +58,20 @@ func TestActivationGivesDeparturesToFormerAndSupersededMembers(t *testing.T) {
 		}
 	}
 }
+
+// At cluster version 4, no doubt covers a departure that the controller has lost.
+func TestAdoptionRestoresTheLatestDeparture(t *testing.T) {
+	s := New(stoppedClock{}, Identity{RootCount: 1, InitialVersion: ids.ClusterVersion4}, &policy.Policy{}, slog.New(slog.DiscardHandler))
+	for _, step := range []struct{ reportedEpoch, expectedEpoch uint64 }{{3, 3}, {5, 5}, {4, 5}} {
+		record := &wire.NodeRecord{
+			Info:       &wire.NodeInfo{Node: 1, Name: "n1", Incarnation: 1},
+			Departures: []*wire.Departure{{Partition: 1, Successor: &wire.EpochInfo{Number: step.reportedEpoch}}},
+		}
+		if err := s.Apply(s.Revision+1, Encode(&wire.Command{NodeAdoptions: []*wire.NodeRecord{record}})); err != nil {
+			t.Fatal(err)
+		}
+		if departures := s.GetNode(1).Departures; len(departures) != 1 || departures[0].Successor.Number != step.expectedEpoch {
+			t.Fatalf("departures %v after the adoption of successor %d, expected only successor %d", departures, step.reportedEpoch, step.expectedEpoch)
+		}
+	}
+}

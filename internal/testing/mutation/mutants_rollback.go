@@ -29,6 +29,7 @@ func listRollbackMutants() []mutant {
 			substitution{"controller/fsm", "uint32(r.ClusterVersion), n.Departures", "uint32(r.ClusterVersion), nil"},
 		).withScenario("emptied-former-member"),
 		// A doubt is a second defense against this one, which cluster version 4 lacks.
+		// TestAdoptionRestoresTheLatestDeparture detects the first substitution alone.
 		newMutant("rollback-adopts-no-departure",
 			substitution{"controller/state", "s.adoptDepartures(record)", ""},
 			insertAfter("controller", "|| m.hasProvenMajority(doubt)", " || true"),
