@@ -18,7 +18,7 @@ Both follow the parents of a PID up to their own process before they use it. Ver
 A signal goes through a pidfd that is opened before the check. `F_SETOWN` takes no pidfd, so the scan checks before and after it, and clears a wrong owner.
 A wrong kill now needs a reuse between the first check and `F_SETOWN`, and the kill before the second check. A PID that the filter reports is not checked, because its process waits for the response.
 
-Each listed process costs two or three more reads of `/proc/PID/stat`, which we have not timed. A descendant that `hidepid` hides is signalled by a traversal only once it is a direct child, so it can get SIGKILL without SIGTERM.
+Each listed process costs two or three more reads of `/proc/PID/stat`, which we have not timed. The check first [skipped the descendants that `hidepid` hides](lock-skips-hidden-descendant.md).
 
 ## Test
 

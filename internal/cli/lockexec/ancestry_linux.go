@@ -2,6 +2,7 @@ package lockexec
 
 import (
 	"os"
+	"slices"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -15,8 +16,8 @@ type ancestryCache map[int]uint64
 func (c ancestryCache) isDescendant(pid int) bool {
 	stat, err := readProcessStat(pid)
 	if err != nil {
-		// The mount option hidepid can hide a child. WNOWAIT leaves its status pending.
-		return unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil) == nil
+		// The mount option hidepid can hide a process that exists. It becomes a child if its parent exits during the search.
+		return isChild(pid) || unix.Kill(pid, 0) == nil && (c.hasVerifiedParent(pid) || isChild(pid))
 	}
 	if startTime, isKnown := c[pid]; isKnown && startTime == stat.Starttime {
 		return true
@@ -28,6 +29,23 @@ func (c ancestryCache) isDescendant(pid int) bool {
 	// If the parent has exited meanwhile, pid has another one.
 	current, err := readProcessStat(pid)
 	return err == nil && current.PPID != stat.PPID && c.isDescendant(pid)
+}
+
+// isChild reports whether pid names a child of this process. WNOWAIT leaves its status pending.
+func isChild(pid int) bool {
+	return unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil) == nil
+}
+
+// hasVerifiedParent reports whether a descendant lists pid as its child now. It needs no file of pid.
+func (c ancestryCache) hasVerifiedParent(pid int) bool {
+	for parents := readChildren(os.Getpid()); len(parents) > 0; parents = parents[1:] {
+		children := readChildren(parents[0])
+		if slices.Contains(children, pid) && c.isDescendant(parents[0]) {
+			return true
+		}
+		parents = append(parents, children...)
+	}
+	return false
 }
 
 func readProcessStat(pid int) (procfs.ProcStat, error) {

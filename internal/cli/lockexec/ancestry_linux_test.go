@@ -1,6 +1,7 @@
 package lockexec
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -73,4 +74,27 @@ func TestReusedPIDIsNotGuarded(t *testing.T) {
 		t.Errorf("the child ended with %v, expected SIGKILL", err)
 	}
 	requireEcho()
+}
+
+func TestGrandchildIsVerifiedThroughItsParent(t *testing.T) {
+	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
+		t.Skip("the kernel lists no children")
+	}
+	unrelatedPID, _ := startUnrelatedProcess(t)
+	shell := exec.Command("sh", "-c", "exec 3<&0; cat <&3 & echo $!; wait")
+	input, inputErr := shell.StdinPipe()
+	output, outputErr := shell.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr, shell.Start()); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = errors.Join(input.Close(), shell.Wait()) }() // The end of the input ends both processes.
+	var grandchildPID int
+	if _, err := fmt.Fscanln(output, &grandchildPID); err != nil {
+		t.Fatal(err)
+	}
+	for pid, expected := range map[int]bool{grandchildPID: true, unrelatedPID: false} {
+		if actual := (ancestryCache{}).hasVerifiedParent(pid); actual != expected {
+			t.Errorf("hasVerifiedParent(%d) is %t, expected %t", pid, actual, expected)
+		}
+	}
 }
