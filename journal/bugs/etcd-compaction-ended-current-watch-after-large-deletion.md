@@ -14,7 +14,7 @@ Above 8 MiB of previous values the feed omits them, and the watches that need th
 
 ## Fix
 
-A watch that was current when the feed dropped its queue sets `accepts_compacted` too. A new watch that starts below the compaction is still canceled. Like the feed, the watch has only the 500 ms until the sweep.
+A watch that was current when the feed dropped its queue sets `accepts_compacted` too. A new watch that starts below the compaction is still canceled. Like the feed, the watch had only the 500 ms until the sweep, which [was too short](sweep-overtakes-current-etcd-watches.md).
 
 ## Test
 

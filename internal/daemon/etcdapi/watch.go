@@ -33,7 +33,8 @@ type watch struct {
 	queue                       []*watchEvent
 	// isDue is set while the watch is in stream.due, and isOverflowing while the feed is about to drop its queue.
 	isDue, isOverflowing bool
-	// wasCurrent is set once the feed has dropped the queue of a watch that was not behind. Like the feed, it may then read compacted events.
+	// wasCurrent is set if the watch has started after the head, or once the feed has dropped its queue while it was not behind.
+	// Like the feed, it may then read compacted events.
 	wasCurrent bool
 }
 

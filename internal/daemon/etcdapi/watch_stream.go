@@ -204,6 +204,7 @@ func (s *watchStream) createWatch(request *etcdserverpb.WatchCreateRequest, resu
 	if w.nextRevision = request.StartRevision; w.nextRevision == 0 {
 		w.nextRevision = result.Revision + 1
 	}
+	w.wasCurrent = w.nextRevision > result.Revision // The feed can have passed that head by now.
 	if request.ProgressNotify && s.progressTicks == nil {
 		s.progressTicks = time.Tick(progressInterval)
 	}

@@ -81,11 +81,10 @@ func (o namespaceOwner) scan(revision int64) *wire.NamespaceResult {
 	return o.submitCall(api.Operation_OPERATION_NAMESPACE_READ, &wire.NamespaceRead{Transaction: newNamespaceTransaction(&wire.NamespaceOperation{Scan: scan})})
 }
 
-// finishSweeps lets the sweeps start, and commits their steps.
+// finishSweeps sweeps the first pending compaction, and then the later ones, which have a timer of their own.
 func (o namespaceOwner) finishSweeps() {
-	for o.now += time.Second; o.appendMaintenance() > 0; {
-		o.commit()
-	}
+	o.sweepFor(500 * time.Millisecond)
+	o.sweepFor(500 * time.Millisecond)
 }
 
 func drawNamespaceWrite(random *rand.Rand, revision int64) *wire.NamespaceWrite {

@@ -1,6 +1,6 @@
 // Package mvcc evaluates the calls of an etcd namespace: revisions, ranges, transactions, leases and compaction.
 //
-// It has no state of its own. A namespace is a set of hidden records in its partition's store, so the store's log entries,
+// It has no durable state of its own. A namespace is a set of hidden records in its partition's store, so the store's log entries,
 // snapshots, state hash and splits cover it. docs/internals/namespaces.md has the layout.
 package mvcc
 
@@ -44,6 +44,8 @@ type Partition struct {
 	LossVersion ids.Version
 	// MayGrow is false if a member of the partition exceeds its quota.
 	MayGrow bool
+	// watchedRevisions maps a tag to the lowest compacted revision that a watch has read since its sweep's timer started.
+	watchedRevisions map[string]int64
 	workspace
 }
 
@@ -64,7 +66,7 @@ const (
 	kindLeaseSize
 	// kindAttachment is followed by a lease's ID and one of its keys.
 	kindAttachment
-	// kindSweepTimer expires when a sweep is to start, and exists until that ends.
+	// kindSweepTimer holds a sweepTimer, expires when a sweep is to start or continue, and exists until that ends.
 	kindSweepTimer
 	// kindDeletionMark outlasts a deleted namespace, so that the next one with its name repeats no revision.
 	kindDeletionMark

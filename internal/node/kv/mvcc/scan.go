@@ -160,6 +160,9 @@ func (n *namespace) readEvents(watch *wire.NamespaceWatch, result *wire.Namespac
 	if revision < floor || sequence != 0 && sequence < n.head.FloorSequence {
 		return failureCompacted
 	}
+	if watch.AcceptsCompacted {
+		n.recordWatchedRevision(revision)
+	}
 	if sequence == 0 {
 		sequence = n.findSequence(revision)
 		n.budget.visitCount = maxVisitCount // The search must leave room for the first change.
@@ -176,7 +179,7 @@ func (n *namespace) readEvents(watch *wire.NamespaceWatch, result *wire.Namespac
 			continue
 		}
 		event := &wire.NamespaceEvent{}
-		if !watch.OmitsPrevious && revision > floor && change.CreateRevision != revision {
+		if !watch.OmitsPrevious && (revision > floor || watch.AcceptsCompacted) && change.CreateRevision != revision {
 			event.Previous = n.findStateBeforeRevision(change)
 		}
 		n.budget.chargeResult(change)
