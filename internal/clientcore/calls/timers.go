@@ -3,8 +3,10 @@ package calls
 import (
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/failure"
 	"github.com/epochkv/epochkv/internal/clientcore/pool"
+	"github.com/epochkv/epochkv/internal/clientcore/routes"
 	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
 )
 
@@ -24,11 +26,26 @@ func (e *Engine) setAttemptTimer(call *Call) {
 	call.joinSet(&call.route.calls)
 	wakeAt := call.dueAt + pool.MinOverdueDelay
 	switch {
+	case call.isMonitoredPoll(e.scheduler.Now()):
+		e.setCallTimer(call, min(e.scheduler.Now()+routes.PollPingInterval, wakeAt))
 	case call.timer.IsSet() || call.Request.WaitMs > 0 || call.deadline < wakeAt:
 		e.setCallTimer(call, wakeAt)
 	case !e.attemptsTimer.IsSet():
 		e.uncheckedCallID = call.Request.CallId
 		e.scheduler.SetTimer(&e.attemptsTimer, wakeAt)
+	}
+}
+
+// isMonitoredPoll reports whether the call is a namespace's long poll within its wait. It must follow a failover before
+// the new owner removes compacted events, and its client may have no other call that shows the failure.
+func (c *Call) isMonitoredPoll(now time.Duration) bool {
+	return c.Request.Operation == api.Operation_OPERATION_NAMESPACE_WATCH && now < c.dueAt
+}
+
+func (e *Engine) monitorPoll(call *Call) {
+	nextAt := e.router.MonitorPoll(call.describeAttempt())
+	if call.state == stateInFlight {
+		e.setCallTimer(call, min(nextAt, call.dueAt+pool.MinOverdueDelay))
 	}
 }
 
@@ -84,6 +101,8 @@ func (t *timedCall) HandleTimer() {
 		e.Cancel(c, failure.ErrTimeout)
 	case c.state == stateInFlight && c.set == &c.route.overdue, c.retry.IsSet() && c.isRenewal:
 		e.resendByDeadline(c)
+	case c.state == stateInFlight && c.isMonitoredPoll(e.scheduler.Now()):
+		e.monitorPoll(c)
 	case c.state == stateInFlight:
 		e.markOverdue(c)
 	case c.state == stateQueued:

@@ -36,6 +36,23 @@ func (r *Router) MarkOverdue(sent Attempt) {
 	r.MarkFailing(sent.Route, sent.DueAt)
 }
 
+// PollPingInterval is the silence of a node after which a response to a monitored long poll counts as due.
+const PollPingInterval = 200 * time.Millisecond
+
+// MonitorPoll pings the target of a long poll while that is silent, and doubts the route once it is suspected.
+// The polls at one node share its pings. It returns the time of the next call that is needed.
+func (r *Router) MonitorPoll(sent Attempt) (nextAt time.Duration) {
+	now := r.scheduler.Now()
+	if !sent.Target.IsSuspected() {
+		nextAt = r.pool.Monitor(sent.Target, sent.Target.HeardAt+PollPingInterval, 0)
+	}
+	if sent.Target.IsSuspected() {
+		r.MarkFailing(sent.Route, now)
+		return now + PollPingInterval
+	}
+	return nextAt
+}
+
 // MarkRenewalWaiting records that a renewal with deadline is overdue, or waits for a suspected node.
 func (r *Route) MarkRenewalWaiting(deadline, now time.Duration) {
 	if r.renewalDeadline <= now || deadline < r.renewalDeadline {

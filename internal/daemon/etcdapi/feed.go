@@ -13,7 +13,9 @@ const (
 	// A long poll ends at the first multiple of feedPeriod after minFeedWait, so that those of idle feeds share their batches.
 	feedPeriod  = 5 * time.Second
 	minFeedWait = 500 * time.Millisecond
-	// leaderTimeout is the further time after which a namespace counts as having no leader.
+	// pollMargin is the time that a long poll has beyond its wait. A move restarts the wait, so a timeout proves no outage.
+	pollMargin = 500 * time.Millisecond
+	// leaderTimeout is that of the read that follows a failed poll. After it, the namespace counts as having no leader.
 	leaderTimeout  = 3 * time.Second
 	feedRetryDelay = 100 * time.Millisecond
 	// maxQueuedBytes bounds the events that wait for one stream. A watch beyond it reads them from the owner instead.
@@ -42,6 +44,8 @@ type feed struct {
 	queuedOffset, checkedOffset int64
 	// err is set once the namespace is gone.
 	err error
+	// hasFailed is set while the last read has had no result. Only the feed's goroutine uses it.
+	hasFailed bool
 }
 
 // joinFeedLocked adds stream to the feed of the namespace that has the head in result, and starts that feed if needed.
@@ -74,10 +78,8 @@ func (f *feed) readRevisions(ctx context.Context, firstRevision int64) (_ *names
 	watch := &wire.NamespaceWatch{Keys: allKeys, FirstRevision: firstRevision, AcceptsCompacted: true, NamespaceId: f.namespaceID}
 	var events []*wire.NamespaceEvent
 	for byteCount := 0; ; {
-		wait := minFeedWait + feedPeriod - time.Duration(time.Now().Add(minFeedWait).UnixNano())%feedPeriod
-		pollContext, cancel := context.WithTimeout(ctx, wait+leaderTimeout)
-		result, err := f.tenant.watches.Watch(pollContext, watch, wait)
-		if cancel(); err != nil {
+		result, err := f.pollPage(ctx, watch)
+		if err != nil {
 			return result, false, err
 		}
 		for _, event := range result.Events {
@@ -92,6 +94,23 @@ func (f *feed) readRevisions(ctx context.Context, firstRevision int64) (_ *names
 		}
 		watch.FirstSequence, watch.OmitsPrevious = result.NextSequence, byteCount > maxQueuedBytes
 	}
+}
+
+// pollPage returns the next page of watch. It returns no result only if a read without a wait has got none.
+func (f *feed) pollPage(ctx context.Context, watch *wire.NamespaceWatch) (*namespace.Result, error) {
+	if !f.hasFailed {
+		wait := minFeedWait + feedPeriod - time.Duration(time.Now().Add(minFeedWait).UnixNano())%feedPeriod
+		pollContext, cancel := context.WithTimeout(ctx, wait+pollMargin)
+		defer cancel()
+		if result, err := f.tenant.watches.Watch(pollContext, watch, wait); result != nil {
+			return result, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	result, err := f.tenant.watches.Watch(ctx, watch, 0)
+	f.hasFailed = result == nil
+	return result, err
 }
 
 func (f *feed) handlePoll(result *namespace.Result, lacksPrevious bool, err error) (nextRevision int64, isNeeded bool) {

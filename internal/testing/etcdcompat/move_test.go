@@ -5,17 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestWatchThatRequiresALeaderSurvivesAMove(t *testing.T) {
 	// A listener's long polls end at the multiples of pollPeriod.
 	const pollPeriod, moveOffset = 5 * time.Second, 3300 * time.Millisecond
 	t.Parallel()
-	issue := xfail.MarkIntermittent(t) // A move that takes until the poll's end does not show the bug.
 	c := startCluster(t)
 	etcd, partition := c.connect(), c.locateNamespace()
 	successor := partition.Members[0].Name
@@ -29,8 +25,7 @@ func TestWatchThatRequiresALeaderSurvivesAMove(t *testing.T) {
 	c.runCommand(0, "partition", "move", fmt.Sprint(partition.Partition), "--to", successor)
 	select {
 	case response := <-watch:
-		requireError(t, "the watch", response.Err(), rpctypes.ErrNoLeader)
-		issue.Errorf("the watch has ended with %q after a move, expected that it goes on", response.Err())
+		t.Errorf("the watch has ended with %q after a move, expected that it goes on", response.Err())
 	case <-time.After(time.Until(pollStart.Add(2 * pollPeriod))):
 	}
 }
