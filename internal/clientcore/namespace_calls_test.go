@@ -44,3 +44,20 @@ func TestNamespacePollsShareThePingsOfTheirOwner(t *testing.T) {
 	expectEqual(t, "poll count", len(h.GetSent(api.Operation_OPERATION_NAMESPACE_WATCH)), pollCount)
 	expectAtMost(t, "count of other requests", len(h.Sent)-pollCount, 25)
 }
+
+func TestHeldKeepAliveIsNotReplaced(t *testing.T) {
+	h := newOverloadHarness(t)
+	for _, count := range []int{4 * testWindow, 2000} { // The owner grants its window in between.
+		for range count {
+			h.start(newRenewal(h.newKey()), 10*time.Second)
+		}
+		h.Advance(10 * serviceTime)
+	}
+	for _, lease := range []string{"1", "2", "2"} {
+		keepAlive := &api.Request{Operation: api.Operation_OPERATION_NAMESPACE_KEEP_ALIVE, Key: []byte("{n}"), Value: []byte(lease)}
+		h.startCounted(keepAlive, h.renewals, func() {})
+		h.Advance(510 * time.Millisecond)
+	}
+	h.Advance(5 * time.Second)
+	expectEqual(t, "successful keep-alives", h.renewals.successCount, 3)
+}

@@ -105,6 +105,9 @@ func (p *node) addRenewal(call *Entry) (replaced *Entry) {
 
 // Replaces reports whether the renewal e makes earlier needless, which is a call that waits for an overloaded owner.
 func (e *Entry) Replaces(earlier *Entry) bool {
+	if earlier.request.Operation == api.Operation_OPERATION_NAMESPACE_KEEP_ALIVE {
+		return false // All leases of a namespace have one leaseID, and a failed keep-alive ends its whole stream.
+	}
 	return e.startedAt-earlier.startedAt >= staleAge && earlier.request.IsRenewal() && e.getLeaseID() == earlier.getLeaseID() &&
 		bytes.Equal(earlier.request.Key, e.request.Key) && (e.request.HasValue || !earlier.request.HasValue) &&
 		!earlier.call.MayHaveUnknownOutcome()
