@@ -14,7 +14,7 @@ const renewedTTL = 16 * time.Second
 
 // runLostRenewal checks that a renewal depends on nothing but its own attempts. Each part has its own client.
 func runLostRenewal(r *run) {
-	parts := []func(*run){requireResendByDeadline, requireSuccessOfAnyAttempt}
+	parts := []func(*run){requireResendByDeadline, requireSuccessOfAnyAttempt, requireRenewalDuringResolution}
 	r.runConcurrently(len(parts), func(index int) { parts[index](r) })
 }
 
@@ -52,6 +52,16 @@ func requireSuccessOfAnyAttempt(r *run) {
 	r.waitForExtension(held)
 }
 
+// requireRenewalDuringResolution leaves a put of the lease's key unresolved.
+func requireRenewalDuringResolution(r *run) {
+	c := r.connect()
+	held := c.acquire(renewedTTL, command{Key: r.newName("lock")})
+	puts := c.intercept(&interceptor{onRequest: discardRequest}, api.Operation_OPERATION_PUT, api.Operation_OPERATION_RESOLVE)
+	c.call(command{Op: "put", Key: held.Key, Token: held.Token, TimeoutMs: 2 * shortTimeoutMs})
+	r.waitForAttempt(puts)
+	r.waitForRenewals(held)
+}
+
 // waitForExtension requires that held stays valid until it has a later deadline than its acquisition could give it.
 func (r *run) waitForExtension(held *lease) {
 	for held.End <= held.Start+held.ttl {
@@ -60,10 +70,10 @@ func (r *run) waitForExtension(held *lease) {
 	}
 }
 
-// runIsolation hides all responses from a worker, and counts its requests.
+// runIsolation hides all responses from a worker, and counts its requests. Afterwards it answers no probe and no request for routes.
 func runIsolation(r *run) {
 	const (
-		leaseCount = 15
+		leaseCount, readCount = 15, 20
 		// The outage outlasts a seen version, and leaves each lease 13 s.
 		outageDuration, ttl = 8 * time.Second, 28 * time.Second
 		// A query is a ping, a probe or a request for routes. The bucket has 16 tokens, and gains 4 a second.
@@ -79,9 +89,19 @@ func runIsolation(r *run) {
 	r.network.SetFault(faultnet.Fault{IsCut: true}, responseLink)
 	requests := c.intercept(&interceptor{},
 		api.Operation_OPERATION_LEASE_RENEW, api.Operation_OPERATION_PING, api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_PROBE)
+	waitForReads := r.startTask(func() {
+		r.runConcurrently(readCount, func(index int) {
+			c.requireSuccess(command{Op: "get", Key: leases[index%leaseCount].Key, TimeoutMs: longTTL.Milliseconds()})
+		})
+	})
 	r.sleep(outageDuration)
 	attempts, elapsed := requests.listAttempts(), r.readClock()-startedAt
-	c.removeFilter()
+	laterRequests := c.intercept(&interceptor{onRequest: func(a attempt) *api.Response {
+		if a.Operation == api.Operation_OPERATION_GET {
+			return nil
+		}
+		return discardRequest(a)
+	}}, api.Operation_OPERATION_GET, api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_PROBE)
 	r.network.SetFault(faultnet.Fault{}, responseLink)
 
 	requestCount := len(attempts)
@@ -95,6 +115,9 @@ func runIsolation(r *run) {
 			held.requireValid()
 		}
 	})
+	waitForReads()
+	r.require(slices.ContainsFunc(laterRequests.listAttempts(), func(a attempt) bool { return a.RequestedClass == api.RequestClass_REQUEST_CLASS_BACKGROUND }),
+		"none of %d reads from the start of an isolation has had the requested_class BACKGROUND after it", readCount)
 }
 
 // runRetryBudget rejects every attempt of many concurrent reads.

@@ -13,8 +13,8 @@ if TYPE_CHECKING:
     from .._errors import Error
     from .node import Node
 
-# A node has one queue of held calls for each of these. The first two are classes of the protocol.
-RENEWAL_QUEUE, CALL_QUEUE, POLL_QUEUE = range(3)
+# A node has one queue of held calls for each of these. The first three are classes of the protocol.
+QUEUES = RENEWAL_QUEUE, CALL_QUEUE, BACKGROUND_QUEUE, POLL_QUEUE = range(4)
 
 _MAX_RENEWAL_VALUE_BYTES = 4 << 10
 _QUEUE_BY_OPERATION = {

@@ -15,8 +15,9 @@ from .._clock import read_clocks
 from .._errors import ClosedError, Error, OutcomeUnknownError, OverloadedError, UnavailableError, WrongClusterError
 from .._tls import Credentials
 from ..api import protocol_pb2 as protocol
+from ..api.flow_pb2 import REQUEST_CLASS_BACKGROUND, REQUEST_CLASS_CALL
 from ..api.request_pb2 import Request, Response
-from .call import POLL_QUEUE, RENEWAL_QUEUE, Call
+from .call import BACKGROUND_QUEUE, CALL_QUEUE, POLL_QUEUE, RENEWAL_QUEUE, Call
 from .node import Node, describe_response
 from .review import Reviewer
 from .router import Router
@@ -317,6 +318,10 @@ class Engine:
         is_relayed = not route.owner.is_responsive or router.endpoints_only
         if is_relayed or now != call.start_time:
             request.allow_forwarding = is_relayed
+            if not call.is_write and call.queue_index in (CALL_QUEUE, BACKGROUND_QUEUE):
+                is_stale = router.isolation.is_stale(call, now)
+                call.queue_index = BACKGROUND_QUEUE if is_stale else CALL_QUEUE
+                request.requested_class = REQUEST_CLASS_BACKGROUND if is_stale else REQUEST_CLASS_CALL
         node = router.select_relay(route, now) if is_relayed else route.owner
         if node is None or (router.isolation.silence_time != math.inf and not router.isolation.admit_trial(node, now)):
             self._schedule_first_review(call, now)

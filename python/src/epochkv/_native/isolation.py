@@ -4,6 +4,7 @@ import math
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from .call import Call
     from .node import Node
 
 _ISOLATION_SECONDS = 1.0
@@ -13,6 +14,8 @@ _TRIAL_SECONDS = 1.5
 _TURN_SECONDS = 0.5
 # A call waits for its owner's turn for at most this share of its remaining time, which counts up to the default TTL.
 _MAX_WAIT_SHARE, _MAX_REMAINING_SECONDS = 0.25, 20.0
+# A read that has waited this long for the end of an isolation is stale.
+_STALE_SECONDS = 0.5
 
 
 class Isolation:
@@ -45,6 +48,11 @@ class Isolation:
 
     def start_turns(self, nodes: list["Node"], now: float) -> None:
         self.end_time, self.waiting_nodes, self._next_turn_time = now, set(nodes), now
+
+    def is_stale(self, read: "Call", now: float) -> bool:
+        """Reports whether read yields to all other calls, which it does for half of the time that it had left."""
+        max_wait = min(read.deadline - self.end_time, _MAX_REMAINING_SECONDS) / 2
+        return read.start_time < self.end_time - _STALE_SECONDS and now < self.end_time + max_wait
 
     def record_outcome(self) -> None:
         self._next_turn_time = -math.inf

@@ -13,7 +13,7 @@ from ..api import protocol_pb2 as protocol
 from ..api.connection_pb2 import Hello
 from ..api.request_pb2 import Request, Response
 from .budget import Query
-from .call import CALL_QUEUE, POLL_QUEUE, RENEWAL_QUEUE, Call
+from .call import BACKGROUND_QUEUE, POLL_QUEUE, QUEUES, RENEWAL_QUEUE, Call
 from .connection import MAX_FRAME_BYTES, Connection, open_connection
 
 if TYPE_CHECKING:
@@ -37,6 +37,8 @@ _ENDPOINT_SILENCE_SECONDS = 2.0
 _MAX_BACKOFF_SECONDS = 15.0
 # An unanswered request stops counting toward the window after this long, plus the node's request delay.
 _WINDOW_EXPIRY_SECONDS = 1.0
+# The window of stale reads grows with each answer within twice the round trip plus the margin, and otherwise shrinks.
+_MIN_STALE_WINDOW, _PROMPT_MARGIN_SECONDS = 4, 0.025
 
 
 def describe_response(address: str, response: Response) -> str:
@@ -73,9 +75,10 @@ class Node:
         self._pinged_byte_count = 0
         self._queries: dict[int, asyncio.Future[Response | None]] = {}
         # Each of these has one element for each queue. A window of 0 is unlimited.
-        self._held: list[collections.OrderedDict[Call, None]] = [collections.OrderedDict() for _ in range(3)]
-        self._windows = [0, 0, 0]
-        self._counted: list[collections.deque[tuple[int, float]]] = [collections.deque() for _ in range(3)]
+        self._held: list[collections.OrderedDict[Call, None]] = [collections.OrderedDict() for _ in QUEUES]
+        self._windows = [0] * len(QUEUES)
+        self._stale_window: float = _MIN_STALE_WINDOW
+        self._counted: list[collections.deque[tuple[int, float]]] = [collections.deque() for _ in QUEUES]
         self.is_limited = False
 
     def can_dial(self, now: float) -> bool:
@@ -87,6 +90,7 @@ class Node:
     def record_isolation_end(self, now: float) -> None:
         """The isolation explains the node's silence until now."""
         self.mark_busy(now)
+        self._stale_window = _MIN_STALE_WINDOW
         if self.failure_time != math.inf:
             self.failure_time = now
         if self.dial_task and self.connection:
@@ -110,7 +114,7 @@ class Node:
         for future in self._queries.values():
             if not future.done():
                 future.set_result(None)
-        self._windows, self._pause_end = [0, 0, 0], -math.inf
+        self._windows, self._pause_end = [0] * len(QUEUES), -math.inf
         self._router.engine.detach_calls(self)
 
     def check_health(self, now: float) -> None:
@@ -180,7 +184,7 @@ class Node:
     def submit_call(self, call: Call, now: float) -> None:
         """Sends call, or holds it until the node has room."""
         call.node = self
-        if self.is_limited:
+        if self.is_limited or call.queue_index == BACKGROUND_QUEUE:
             call.review_time = 0.0
             self._held[call.queue_index][call] = None
             self.release_calls(now)
@@ -197,6 +201,8 @@ class Node:
             return
         for index, held in enumerate(self._held):
             window, counted = self._windows[index], self._counted[index]
+            if index == BACKGROUND_QUEUE:
+                window = int(self._stale_window)
             while counted and now - counted[0][1] > _WINDOW_EXPIRY_SECONDS + self.request_delay:
                 counted.popleft()
             while held and (window == 0 or len(counted) < window):
@@ -208,7 +214,9 @@ class Node:
                 self._send_attempt(call, now)
                 if window and call.attempt_id:
                     counted.append((call.attempt_id, now))
-        self.is_limited = any(self._held) or any(self._windows) or connection.is_full or now < self._pause_end
+        self.is_limited = (
+            any(self._held) or any(self._windows) or any(self._counted) or connection.is_full or now < self._pause_end
+        )
 
     def _send_attempt(self, call: Call, now: float) -> None:
         request, connection = call.request, self.connection
@@ -256,16 +264,22 @@ class Node:
                 self._handle_other_response(response, now)
             else:
                 if response.window or self.is_limited:
-                    self._update_window(call.queue_index, response)
+                    self._update_window(call, response)
                 engine.handle_response(call, self, response, now)
             if self.connection is not connection:
                 return
         if self.is_limited:
             self.release_calls(now)
 
-    def _update_window(self, queue_index: int, response: Response) -> None:
+    def _update_window(self, call: Call, response: Response) -> None:
+        if (queue_index := call.queue_index) == BACKGROUND_QUEUE:
+            is_prompt = self.heard_time - call.due_time < 2 * self.round_trip + _PROMPT_MARGIN_SECONDS
+            window = max(self._stale_window + (1 if is_prompt else -0.5), _MIN_STALE_WINDOW)
+            self._stale_window = min(window, response.window or math.inf)
+        elif queue_index != POLL_QUEUE:
+            self._windows[queue_index] = response.window
         if queue_index != POLL_QUEUE:
-            self._windows[queue_index], self.is_limited = response.window, True
+            self.is_limited = True
             if response.window:
                 self.mark_busy(self.heard_time)
             counted = self._counted[queue_index]
@@ -278,7 +292,7 @@ class Node:
             self._ping_times.clear()
             self.round_trip += (min(now - self.confirmed_time, 2 * self.round_trip + 0.05) - self.round_trip) / 4
             self.request_delay = response.request_delay_ms / 1000
-            self._windows[:2] = response.windows[: CALL_QUEUE + 1] or (0, 0)
+            self._windows[:BACKGROUND_QUEUE] = response.windows[:BACKGROUND_QUEUE] or (0, 0)
             self.is_limited = True
             if any(self._windows):
                 self.mark_busy(now)

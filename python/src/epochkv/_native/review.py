@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from .._errors import OverloadedError
 from ..api import protocol_pb2 as protocol
-from .call import POLL_QUEUE, RENEWAL_QUEUE, Call
+from .call import BACKGROUND_QUEUE, POLL_QUEUE, RENEWAL_QUEUE, Call
 from .node import OVERDUE_SECONDS, Node
 from .routes import Route
 
@@ -156,6 +156,12 @@ class Reviewer:
 
     def _review_attempt(self, call: Call, route: Route, node: Node, nodes: dict[Node, bool], now: float) -> bool:
         overdue_time = now - call.due_time - node.request_delay - node.round_trip - 2 * self.loop_delay
+        if call.queue_index == BACKGROUND_QUEUE and not (
+            call.attempt_id or self._engine.router.isolation.is_stale(call, now)
+        ):
+            call.leave_node()
+            self._engine.dispatch_call(call, now)
+            return False
         if call.queue_index == RENEWAL_QUEUE and call.attempt_id:
             if _is_resend_due(call, now) or (node.bypass and node.bypass.is_responsive):
                 self._resend_call(call, now)

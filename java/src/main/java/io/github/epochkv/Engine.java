@@ -69,6 +69,7 @@ final class Engine implements Pool.Listener {
     /** Begins call. Its handler runs once, possibly before this returns. */
     void start(Call call) {
         call.startedAt = loop.now;
+        call.dueAt = loop.now;
         call.isInDoubt = call.request.operation == Operation.RESOLVE; // Only an outcome says anything about the write.
         calls.add(call);
         scheduleScan(loop.now + SCAN_INTERVAL);
@@ -182,6 +183,7 @@ final class Engine implements Pool.Listener {
             Call call = attempt.call;
             leaveState(call);
             call.route = attempt.route;
+            call.hasPaidRetry = false; // The retry was needless, so it is not refunded.
             call.firstAttemptAt = attempt.firstAttemptAt;
             handleOutcome(call, response);
         }
@@ -196,6 +198,7 @@ final class Engine implements Pool.Listener {
     private void dispatch(Call call, boolean isAdmitted) {
         Request request = call.request;
         leaveState(call);
+        request.isBackground = pool.isolation.isStale(call);
         if (closeError != null) {
             cancel(call, closeError);
         } else if (loop.now >= call.deadline) {
@@ -257,6 +260,9 @@ final class Engine implements Pool.Listener {
         } else if (call.link == null && owner.relay != null) {
             call.link = owner.relay.selectLink(call);
         }
+        if (call.link == null && mayProbeSession(call)) {
+            call.link = owner.datagrams;
+        }
         if (call.link == null) {
             if (owner.lastError != null || loop.now - call.startedAt > Link.OVERDUE_DELAY) {
                 router.reportStalled(call.route);
@@ -264,6 +270,12 @@ final class Engine implements Pool.Listener {
             checkPeers(call, call.route.members);
         }
         return call.link != null;
+    }
+
+    /** A renewal that is due takes the place of a ping of its suspected owner, which can wait long for the budget. */
+    private boolean mayProbeSession(Call call) {
+        DatagramLink session = call.route.getOwner().datagrams;
+        return call.request.hasPriority && session.isSuspected() && !pool.isolation.isActive() && isResendDue(call) && session.canCarry(call.request);
     }
 
     /** Notes why call waits for candidates. It ends the call if they reject the client, unless that leaves it unresolved. */
@@ -449,10 +461,11 @@ final class Engine implements Pool.Listener {
         }
     }
 
-    private static boolean canProceed(Call call) {
+    private boolean canProceed(Call call) {
         return switch (call.state) {
             case WAITING -> true;
-            case HELD -> call.route.isReplaced || call.holder != call.route.getOwner().throttle || !call.link.isUsable();
+            case HELD -> call.route.isReplaced || call.holder != call.route.getOwner().throttle || !call.link.isUsable()
+                    || call.request.isBackground && !pool.isolation.isStale(call);
             case BACKING_OFF -> call.isOutdated();
             // A former owner that responds ends a watch by itself, with a cursor that the new one has in its history.
             case IN_FLIGHT -> call.isOutdated() && (call.request.operation != Operation.WATCH || !call.link.isUsable());
@@ -494,7 +507,8 @@ final class Engine implements Pool.Listener {
             router.reportStalled(call.route);
         }
         long lossDelay = Math.max(Link.OVERDUE_DELAY << Math.min(call.attemptCount - 1, 2), Math.max(2 * link.requestDelay, queueTimeout));
-        if (link.isUsable() ? call.request.hasPriority && isResendDue(call) : loop.now >= call.uploadEndsAt && hasOtherPath(call)) {
+        if (link.isUsable() ? call.request.hasPriority && isResendDue(call)
+                : mayProbeSession(call) || loop.now >= call.uploadEndsAt && hasOtherPath(call)) {
             dispatch(call, false);
         } else if (link.isUsable() && (link.confirmedAt >= call.dueAt + lossDelay || link instanceof DatagramLink && isResendDue(call))) {
             pool.budget.requestRetry(call);

@@ -17,9 +17,7 @@ final class Isolation {
     private static final long TURN_TIMEOUT = 500 * Clock.MILLISECOND;
     /** A call waits for its owner's turn for at most a quarter of its remaining time. */
     private static final long MAX_WAIT_DIVISOR = 4;
-
-    /** The end of the last isolation, or 0. */
-    long endedAt;
+    private static final long STALE_AGE = 500 * Clock.MILLISECOND;
 
     private final Pool pool;
     private final EventLoop loop;
@@ -28,6 +26,8 @@ final class Isolation {
     private final Map<Peer, Long> turnDeadlines = new HashMap<>();
     /** The first failure of a node since the last response of any node. */
     private long silentSince = Clock.NEVER;
+    /** The end of the last isolation, or 0. */
+    private long endedAt;
     private Peer awaitedOwner;
     private long nextTurnAt;
 
@@ -45,9 +45,9 @@ final class Isolation {
         silentSince = Math.min(silentSince, loop.now);
     }
 
-    /** Precedes each response. If sender has been silent too, an isolation explains the silence of the others. */
+    /** Precedes each response. If several nodes have been silent, an isolation explains that. */
     void recordResponse(Link sender, boolean wasSenderSilent) {
-        boolean hasEnded = wasSenderSilent && isActive();
+        boolean hasEnded = isActive() && (wasSenderSilent || pool.listPeers().stream().filter(peer -> peer.lastError != null).count() > 1);
         silentSince = Clock.NEVER;
         if (hasEnded) {
             endedAt = loop.now;
@@ -71,6 +71,12 @@ final class Isolation {
             pool.listener.wakeCalls();
         }
         return turnDeadlines.containsKey(call.route.getOwner());
+    }
+
+    /** Reports whether call is a read that yields to all other calls, which it does for half of the time that it had left. */
+    boolean isStale(Call call) {
+        return call.startedAt < endedAt - STALE_AGE && !call.request.isWrite && !call.request.hasPriority && call.request.waitMillis == 0
+                && loop.now < endedAt + Math.min(call.deadline - endedAt, MAX_REMAINING_TIME) / 2;
     }
 
     void recordOutcome(Peer owner) {

@@ -83,6 +83,10 @@ abstract class Link {
         return state == State.RESPONSIVE;
     }
 
+    final boolean isSuspected() {
+        return state == State.SUSPECTED;
+    }
+
     final boolean isOpening() {
         return state == State.OPENING;
     }
@@ -95,13 +99,18 @@ abstract class Link {
         return isClosed() && loop.now >= redialAt && !loop.isStopping();
     }
 
+    final long getRoundTrip() {
+        return roundTrip;
+    }
+
     /** Returns the time after which a response is overdue. */
     final long getTimeout() {
         return OVERDUE_DELAY + 2 * roundTrip + Math.max(requestDelay, peer.getBusyDelay());
     }
 
     final void open() {
-        if (canOpen() && (failureCount == 0 || pool.budget.admitQuery(Budget.Query.DIAL))) {
+        // A first join costs no more than the calls that wait for it.
+        if (canOpen() && (failureCount == 0 || this instanceof DatagramLink || pool.budget.admitQuery(Budget.Query.DIAL))) {
             state = State.OPENING;
             openedAt = loop.now;
             foreignClusterId = 0;

@@ -114,6 +114,7 @@ final class Peer {
     /** The isolation explains the node's silence until now. A connection stays suspected, because TCP is still backing off. */
     void recordIsolationEnd(boolean isEndedByPacket) {
         markBusy();
+        throttle.recordIsolationEnd();
         failingSince = loop.now;
         connection.restartSuspicion();
         if (isEndedByPacket) {

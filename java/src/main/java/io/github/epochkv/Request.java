@@ -45,6 +45,8 @@ final class Request {
     private static final int AFTER_VERSION = 25;
     private static final int ALLOW_FORWARDING = 28;
     private static final int TIMEOUT_MS = 33;
+    private static final int REQUESTED_CLASS = 110;
+    private static final int CLASS_BACKGROUND = 2;
     private static final int QUEUED_MS = 111;
     private static final int MAX_RENEWAL_VALUE_BYTES = 4 << 10;
 
@@ -78,6 +80,7 @@ final class Request {
     long seenVersion;
     boolean isRetry;
     boolean allowsForwarding;
+    boolean isBackground;
     long timeoutMillis;
     long queuedMillis;
 
@@ -144,7 +147,8 @@ final class Request {
                     .putFlag(IS_RETRY, isRetry).putNumber(TOKEN, token);
         }
         output.putNumber(WAIT_MS, waitMillis).putNumber(AFTER_VERSION, afterVersion).putFlag(ALLOW_FORWARDING, allowsForwarding)
-                .putNumber(TIMEOUT_MS, timeoutMillis).putNumber(QUEUED_MS, queuedMillis).append(arguments).endFrame(start);
+                .putNumber(TIMEOUT_MS, timeoutMillis).putNumber(REQUESTED_CLASS, isBackground ? CLASS_BACKGROUND : 0)
+                .putNumber(QUEUED_MS, queuedMillis).append(arguments).endFrame(start);
     }
 
     @Override

@@ -194,8 +194,8 @@ final class Router {
     private void seekRelay(Route route) {
         Peer owner = route.getOwner();
         RelayProbe last = relayProbes.get(owner);
-        if (owner.lastError == null || loop.now - owner.failingSince < RELAY_DELAY || owner.relay != null
-                || last != null && loop.now - last.sentAt < RELAY_PROBE_INTERVAL) {
+        if (owner.lastError == null || pool.isolation.isActive() || loop.now - owner.failingSince < RELAY_DELAY
+                || owner.relay != null || last != null && loop.now - last.sentAt < RELAY_PROBE_INTERVAL) {
             return;
         }
         Link relay = subscription.findBestLink(route);

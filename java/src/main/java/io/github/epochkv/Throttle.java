@@ -12,10 +12,15 @@ final class Throttle {
     private static final int MAX_WINDOW = 4096;
     private static final long MIN_TIMEOUT = Clock.SECOND;
     private static final long MAX_TIMEOUT = 8 * Clock.SECOND;
+    /** The window of stale reads grows with each answer within twice the round trip plus the margin, and otherwise shrinks. */
+    private static final int MIN_STALE_WINDOW = 4;
+    private static final long PROMPT_MARGIN = 25 * Clock.MILLISECOND;
 
     private final EventLoop loop;
     private final Window renewals = new Window(new PriorityQueue<>(Comparator.comparingLong(call -> call.deadline)));
     private final Window others = new Window(new ArrayDeque<>());
+    private final Window staleReads = new Window(new ArrayDeque<>());
+    private double staleWindow = MIN_STALE_WINDOW;
     private long pausedUntil;
 
     /** The limit on the unanswered attempts of one request class, and the calls that wait for it. */
@@ -54,6 +59,10 @@ final class Throttle {
         this.loop = loop;
     }
 
+    void recordIsolationEnd() {
+        staleWindow = MIN_STALE_WINDOW;
+    }
+
     /** Queues call, and returns true, if it must not be sent on call.link now. */
     boolean hold(Call call) {
         Window window = getWindow(call);
@@ -68,6 +77,7 @@ final class Throttle {
     void releaseCalls(Consumer<Call> sender) {
         releaseQueue(renewals, sender);
         releaseQueue(others, sender);
+        releaseQueue(staleReads, sender);
     }
 
     void recordAttempt(Call call) {
@@ -88,22 +98,27 @@ final class Throttle {
             window.inFlightCount = Math.min(window.inFlightCount, window.sentCount - window.answeredNumber);
             window.size = response.window;
             window.latency = loop.now - call.dueAt;
-            pausedUntil = window == others ? loop.now + response.getPause() : pausedUntil;
+            pausedUntil = window == renewals ? pausedUntil : loop.now + response.getPause();
+            if (window == staleReads) {
+                boolean isPrompt = window.latency < 2 * call.link.getRoundTrip() + PROMPT_MARGIN;
+                staleWindow = Math.max(staleWindow + (isPrompt ? 1 : -0.5), MIN_STALE_WINDOW);
+            }
         }
     }
 
     private Window getWindow(Call call) {
-        return call.request.hasPriority ? renewals : others;
+        return call.request.hasPriority ? renewals : call.request.isBackground ? staleReads : others;
     }
 
     private boolean hasRoom(Window window, Call call) {
         return window.inFlightCount < (window.size == 0 ? MAX_WINDOW : window.size)
+                && (window != staleReads || window.inFlightCount < (int) staleWindow)
                 && (window == renewals || loop.now >= pausedUntil && !call.link.isCongested());
     }
 
     private void releaseQueue(Window window, Consumer<Call> sender) {
         for (Call call = window.heldCalls.peek(); call != null; call = window.heldCalls.peek()) {
-            boolean isHeld = call.holder == this;
+            boolean isHeld = call.holder == this && getWindow(call) == window;
             if (isHeld && !hasRoom(window, call)) {
                 return;
             }
