@@ -65,4 +65,4 @@ We did not draw a new phase after every slow renewal. It shortens the mean perio
 - **Clearing every suspicion at the first response** would save one ping for each owner. We did not build it: all renewals of the fleet would leave within 250 ms.
 
 At full size, with records and slower nodes, the release [kept every lease at 1,040,000 ops/s, and lost 11,307 at 1,690,000](target-size.md#where-the-time-goes-in-release-040).
-So the reads may matter after all. The Python and Java clients do not have these rules. The two clusters took 94 core-hours.
+So the reads may matter after all. The Python and Java clients [got such rules later](native-reconnection.md). The two clusters took 94 core-hours.

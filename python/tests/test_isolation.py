@@ -3,6 +3,7 @@ import time
 from unittest.mock import Mock
 
 from epochkv._native.isolation import Isolation
+from epochkv._native.node import Node
 from epochkv._native.router import Router
 
 
@@ -25,8 +26,8 @@ def test_owners_take_turns_by_their_deadlines():
     assert list_waiting_nodes(0) == list_waiting_nodes(0.2) == "acde"
     assert list_waiting_nodes(0.3) == "ade"  # A quarter of its remaining time has passed.
     isolation.record_outcome()
-    assert list_waiting_nodes(0.31) == list_waiting_nodes(0.8) == "ae"
-    assert list_waiting_nodes(0.82) == "e"
+    assert list_waiting_nodes(0.31) == list_waiting_nodes(1.3) == "ae"
+    assert list_waiting_nodes(1.32) == "e"
 
 
 def test_query_waits_for_no_dial_long_after_its_node_has_failed():
@@ -37,3 +38,12 @@ def test_query_waits_for_no_dial_long_after_its_node_has_failed():
     dialed.start_dial(now)
     assert router._select_node([], {responsive: now - 1}, now) is None
     assert router._select_node([], {responsive: now - 13}, now) is responsive
+
+
+def test_reported_delay_expires():
+    node = Node("a:1", Mock())
+    node.confirmed_time, node.request_delay, node.round_trip = 0, 8, 1
+    node.expire_estimates(25)
+    assert (node.request_delay, node.round_trip) == (8, 1)
+    node.expire_estimates(61)
+    assert (node.request_delay, node.round_trip) == (0, 0.2)

@@ -323,7 +323,12 @@ class Engine:
                 call.queue_index = BACKGROUND_QUEUE if is_stale else CALL_QUEUE
                 request.requested_class = REQUEST_CLASS_BACKGROUND if is_stale else REQUEST_CLASS_CALL
         node = router.select_relay(route, now) if is_relayed else route.owner
-        if node is None or (router.isolation.silence_time != math.inf and not router.isolation.admit_trial(node, now)):
+        isolation = router.isolation
+        if (
+            node is None
+            or route.owner in isolation.waiting_nodes
+            or (isolation.silence_time != math.inf and not isolation.admit_trial(node, now))
+        ):
             self._schedule_first_review(call, now)
         elif not call.is_write or self._identify_write(call, route, now):
             request.partition, request.epoch = route.partition, route.epoch

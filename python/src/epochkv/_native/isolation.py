@@ -10,8 +10,8 @@ if TYPE_CHECKING:
 _ISOLATION_SECONDS = 1.0
 # Each connection that sends during an outage backs off beyond its end. So only one is tried in this long.
 _TRIAL_SECONDS = 1.5
-# The next owner gets its turn once a call has had an outcome, or after this long.
-_TURN_SECONDS = 0.5
+# The next owner gets its turn once a call has had an outcome, or after its share of a renewal period.
+_RETURN_SECONDS, _MAX_TURN_SECONDS = 5.0, 1.0
 # A call waits for its owner's turn for at most this share of its remaining time, which counts up to the default TTL.
 _MAX_WAIT_SHARE, _MAX_REMAINING_SECONDS = 0.25, 20.0
 # A read that has waited this long for the end of an isolation is stale.
@@ -31,6 +31,7 @@ class Isolation:
         self.waiting_nodes: set[Node] = set()
         self._next_turn_time = self._trial_time = -math.inf
         self._trial_node: Node | None = None
+        self._turn_count = 0
 
     def record_failure(self, now: float) -> None:
         self.silence_time = min(self.silence_time, now)
@@ -48,6 +49,7 @@ class Isolation:
 
     def start_turns(self, nodes: list["Node"], now: float) -> None:
         self.end_time, self.waiting_nodes, self._next_turn_time = now, set(nodes), now
+        self._turn_count = 0
 
     def is_stale(self, read: "Call", now: float) -> bool:
         """Reports whether read yields to all other calls, which it does for half of the time that it had left."""
@@ -65,4 +67,6 @@ class Isolation:
             if now < self._next_turn_time and now < self.end_time + max_wait:
                 break
             self.waiting_nodes.remove(node)
-            self._next_turn_time = now + _TURN_SECONDS
+            self._turn_count += 1
+            owner_count = self._turn_count + len(self.waiting_nodes)
+            self._next_turn_time = now + min(_RETURN_SECONDS / owner_count, _MAX_TURN_SECONDS)

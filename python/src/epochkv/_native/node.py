@@ -25,8 +25,9 @@ _DIAL_TIMEOUT_SECONDS = 10.0
 _DRAIN_SECONDS = 15.0
 _PING_TIMEOUT_SECONDS = 0.15
 # After a window, a pause or an isolation, delays are more likely from load, so a ping and its timeout come later.
-_BUSY_SECONDS, _BUSY_DELAY_SECONDS = 10.0, 1.0
+BUSY_SECONDS, _BUSY_DELAY_SECONDS = 10.0, 1.0
 _MAX_PING_INTERVAL_SECONDS = 4.0
+_ROUND_TRIP_LIFETIME_SECONDS = 60.0
 # Renewals get a connection of their own if this much has arrived ahead of the answer to an overdue ping.
 _BACKLOG_BYTES = 64 << 10
 # A silent connection is replaced after this long. An address that no route names can be a load balancer,
@@ -86,6 +87,13 @@ class Node:
 
     def get_busy_delay(self, now: float) -> float:
         return _BUSY_DELAY_SECONDS if now < self._busy_end else 0.0
+
+    def expire_estimates(self, now: float) -> None:
+        """Only an overdue call causes a ping, so what the last one has shown can be from a bad time long ago."""
+        if now - self.confirmed_time > BUSY_SECONDS + 2 * self.request_delay:
+            self.request_delay = 0.0
+        if now - max(self.confirmed_time, self.dial_time) > _ROUND_TRIP_LIFETIME_SECONDS:
+            self.round_trip = min(self.round_trip, OVERDUE_SECONDS)
 
     def record_isolation_end(self, now: float) -> None:
         """The isolation explains the node's silence until now."""
@@ -302,7 +310,7 @@ class Node:
             self.fail_connection(UnavailableError(describe_response(self.address, response)))
 
     def mark_busy(self, now: float) -> None:
-        self._busy_end = self._router.budget.congestion_end = now + _BUSY_SECONDS
+        self._busy_end = self._router.budget.congestion_end = now + BUSY_SECONDS
 
     def _mark_responsive(self) -> None:
         self.is_responsive, self.failure_time, self.last_error = True, math.inf, None

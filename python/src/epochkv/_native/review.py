@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from .._errors import OverloadedError
 from ..api import protocol_pb2 as protocol
 from .call import BACKGROUND_QUEUE, POLL_QUEUE, RENEWAL_QUEUE, Call
-from .node import OVERDUE_SECONDS, Node
+from .node import BUSY_SECONDS, OVERDUE_SECONDS, Node
 from .routes import Route
 
 if TYPE_CHECKING:
@@ -155,6 +155,8 @@ class Reviewer:
         )
 
     def _review_attempt(self, call: Call, route: Route, node: Node, nodes: dict[Node, bool], now: float) -> bool:
+        if node not in nodes:
+            node.expire_estimates(now)
         overdue_time = now - call.due_time - node.request_delay - node.round_trip - 2 * self.loop_delay
         if call.queue_index == BACKGROUND_QUEUE and not (
             call.attempt_id or self._engine.router.isolation.is_stale(call, now)
@@ -163,9 +165,12 @@ class Reviewer:
             self._engine.dispatch_call(call, now)
             return False
         if call.queue_index == RENEWAL_QUEUE and call.attempt_id:
-            if _is_resend_due(call, now) or (node.bypass and node.bypass.is_responsive):
+            if is_due := _is_resend_due(call, now):
+                node.check_health(now)  # No reported delay may hide a failure from a renewal.
+                self._engine.router.budget.congestion_end = now + BUSY_SECONDS
+            if is_due or (node.bypass and node.bypass.is_responsive):
                 self._resend_call(call, now)
-                return now - call.start_time > _MIN_RENEWAL_TIMEOUT_SECONDS
+                return is_due
             node.open_bypass(now)
         if call.attempt_id == 0 or overdue_time < OVERDUE_SECONDS + node.get_busy_delay(now):
             # A short request has had no time for its answer, however long the connection was idle before it.

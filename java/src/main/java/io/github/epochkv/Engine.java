@@ -503,12 +503,16 @@ final class Engine implements Pool.Listener {
             call.window.returnCredit(call);
             link.ping();
         }
-        if (!link.isUsable() || delay > Math.max(STALL_DELAY + link.peer.getBusyDelay(), 2 * link.requestDelay)) {
+        if (!link.isUsable() || delay > Math.max(STALL_DELAY + link.peer.getBusyDelay(), 2 * link.getRequestDelay())) {
             router.reportStalled(call.route);
         }
-        long lossDelay = Math.max(Link.OVERDUE_DELAY << Math.min(call.attemptCount - 1, 2), Math.max(2 * link.requestDelay, queueTimeout));
-        if (link.isUsable() ? call.request.hasPriority && isResendDue(call)
-                : mayProbeSession(call) || loop.now >= call.uploadEndsAt && hasOtherPath(call)) {
+        long lossDelay = Math.max(Link.OVERDUE_DELAY << Math.min(call.attemptCount - 1, 2), Math.max(2 * link.getRequestDelay(), queueTimeout));
+        if (link.isUsable() && call.request.hasPriority && isResendDue(call)) {
+            link.ping(); // No reported delay may hide a failure from a renewal.
+            router.reportStalled(call.route);
+            pool.budget.congestedUntil = loop.now + Peer.BUSY_DURATION;
+            dispatch(call, false);
+        } else if (!link.isUsable() && (mayProbeSession(call) || loop.now >= call.uploadEndsAt && hasOtherPath(call))) {
             dispatch(call, false);
         } else if (link.isUsable() && (link.confirmedAt >= call.dueAt + lossDelay || link instanceof DatagramLink && isResendDue(call))) {
             pool.budget.requestRetry(call);

@@ -13,8 +13,9 @@ final class Isolation {
     static final long MAX_REMAINING_TIME = 20 * Clock.SECOND;
 
     private static final long ISOLATION_DELAY = Clock.SECOND;
-    /** The next owner gets its turn after this long without an answer. */
-    private static final long TURN_TIMEOUT = 500 * Clock.MILLISECOND;
+    /** Without an answer, the next owner gets its turn after its share of a renewal period, and at most MAX_TURN_TIME. */
+    private static final long RETURN_TIME = 5 * Clock.SECOND;
+    private static final long MAX_TURN_TIME = Clock.SECOND;
     /** A call waits for its owner's turn for at most a quarter of its remaining time. */
     private static final long MAX_WAIT_DIVISOR = 4;
     private static final long STALE_AGE = 500 * Clock.MILLISECOND;
@@ -30,6 +31,7 @@ final class Isolation {
     private long endedAt;
     private Peer awaitedOwner;
     private long nextTurnAt;
+    private int turnCount;
 
     Isolation(Pool pool) {
         this.pool = pool;
@@ -52,6 +54,7 @@ final class Isolation {
         if (hasEnded) {
             endedAt = loop.now;
             nextTurnAt = 0;
+            turnCount = 0;
             pool.listPeers().forEach(peer -> peer.recordIsolationEnd(sender instanceof DatagramLink));
             pool.listener.handleIsolationEnd();
         }
@@ -63,14 +66,13 @@ final class Isolation {
         turnTimer.set(loop.now);
     }
 
-    /** Reports whether call must wait for its owner's turn. A newer call ends that wait, so that the others share its packet. */
+    /** Reports whether call must wait for its owner's turn. A newer call waits with the earlier ones. */
     boolean isWaiting(Call call) {
-        if (turnDeadlines.isEmpty()) {
-            return false;
-        } else if (call.startedAt > endedAt && turnDeadlines.remove(call.route.getOwner()) != null) {
-            pool.listener.wakeCalls();
+        boolean isWaiting = !turnDeadlines.isEmpty() && turnDeadlines.containsKey(call.route.getOwner());
+        if (isWaiting && call.startedAt == loop.now) {
+            addCall(call.route.getOwner(), call.deadline);
         }
-        return turnDeadlines.containsKey(call.route.getOwner());
+        return isWaiting;
     }
 
     /** Reports whether call is a read that yields to all other calls, which it does for half of the time that it had left. */
@@ -96,7 +98,7 @@ final class Isolation {
             }
             turnDeadlines.remove(owner);
             awaitedOwner = owner;
-            nextTurnAt = loop.now + TURN_TIMEOUT;
+            nextTurnAt = loop.now + Math.min(RETURN_TIME / (++turnCount + turnDeadlines.size()), MAX_TURN_TIME);
             pool.listener.wakeCalls();
         }
     }

@@ -103,9 +103,14 @@ abstract class Link {
         return roundTrip;
     }
 
+    /** Returns the delay that the node has last reported, unless that was too long ago. */
+    final long getRequestDelay() {
+        return loop.now - confirmedAt < Peer.BUSY_DURATION + 2 * requestDelay ? requestDelay : 0;
+    }
+
     /** Returns the time after which a response is overdue. */
     final long getTimeout() {
-        return OVERDUE_DELAY + 2 * roundTrip + Math.max(requestDelay, peer.getBusyDelay());
+        return OVERDUE_DELAY + 2 * roundTrip + Math.max(getRequestDelay(), peer.getBusyDelay());
     }
 
     final void open() {
@@ -127,7 +132,7 @@ abstract class Link {
 
     /** Tests whether the node responds, unless that has just been done. A busy node is pinged less often. */
     final void ping() {
-        long interval = MIN_PING_INTERVAL + Math.min(requestDelay, Clock.SECOND) + peer.getBusyDelay();
+        long interval = MIN_PING_INTERVAL + Math.min(getRequestDelay(), Clock.SECOND) + peer.getBusyDelay();
         if (isUsable() && !silenceTimer.isSet() && loop.now >= pingedAt + interval
                 && (!pool.budget.isCongested() || pool.budget.admitQuery(Budget.Query.PING))) {
             sendPing(PING_TIMEOUT + 2 * roundTrip + peer.getBusyDelay());

@@ -2,6 +2,9 @@ package io.github.epochkv;
 
 /** What the client knows about one address. It chooses between the connection and the datagram session. */
 final class Peer {
+    /** After a window, a pause or an isolation, delays are more likely from load, so pings and their timeouts come later. */
+    static final long BUSY_DURATION = 10 * Clock.SECOND;
+
     /** A busy client is cheaper on a connection. Packets take this many unanswered requests, or more until that is open. */
     private static final int DATAGRAM_LOAD = 128;
     private static final int MAX_DATAGRAM_LOAD = 512;
@@ -14,8 +17,6 @@ final class Peer {
     /** While a connection works, a failed join is repeated this rarely. */
     private static final long REJOIN_INTERVAL = 30 * Clock.SECOND;
     private static final long MAX_CONNECTION_IDLE_TIME = 30 * Clock.SECOND;
-    /** After a window, a pause or an isolation, delays are more likely from load, so pings and their timeouts come later. */
-    private static final long BUSY_DURATION = 10 * Clock.SECOND;
     private static final long BUSY_DELAY = Clock.SECOND;
     /** A node ends a session after two minutes without a packet. */
     private static final long MAX_SESSION_IDLE_TIME = 100 * Clock.SECOND;

@@ -35,6 +35,7 @@ final class Throttle {
         private long inFlightCount;
         private long activeCount;
         private long latency;
+        private long answeredAt;
 
         private Window(Queue<Call> heldCalls) {
             this.heldCalls = heldCalls;
@@ -82,6 +83,9 @@ final class Throttle {
 
     void recordAttempt(Call call) {
         call.window = getWindow(call);
+        if (call.window.activeCount == 0 && loop.now - call.window.answeredAt > Peer.BUSY_DURATION) {
+            call.window.size = 0; // An unused window has expired.
+        }
         call.hasCredit = call.request.waitMillis == 0;
         if (call.hasCredit) {
             call.attemptNumber = ++call.window.sentCount;
@@ -97,6 +101,7 @@ final class Throttle {
             window.answeredNumber = Math.max(window.answeredNumber, call.attemptNumber);
             window.inFlightCount = Math.min(window.inFlightCount, window.sentCount - window.answeredNumber);
             window.size = response.window;
+            window.answeredAt = loop.now;
             window.latency = loop.now - call.dueAt;
             pausedUntil = window == renewals ? pausedUntil : loop.now + response.getPause();
             if (window == staleReads) {
