@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -34,6 +35,9 @@ const (
 	meanExcessFactor  = 3
 	meanExcessTime    = time.Second
 	maxAveragedExcess = 16 * time.Millisecond
+	// A full queue stops replication, and so all samples. Reads are then held for half of the time without an outcome
+	// that exceeds toleratedSilence. See journal/cold-start.md.
+	toleratedSilence = 50 * time.Millisecond
 )
 
 // writeWindow lets the concurrent requests of a connection share a write, and so their responses, while requests queue
@@ -55,6 +59,8 @@ type writeWindow struct {
 	previousQueueDelay time.Duration
 	// meanExcess is the moving average of getExcessDelay, up to averagedAt.
 	meanExcess, averagedAt time.Duration
+	// silentSince is the time of the first write of only reads since the last outcome or sample, or 0.
+	silentSince time.Duration
 }
 
 // trackedRequest is a request that a node answers as soon as it can. The zero value stands for none.
@@ -90,7 +96,8 @@ func (w *writeWindow) getCongestedWindow() time.Duration {
 	if w.queuedCount >= maxHeldCount || w.remainingWriteCount == 0 || w.hasQueuedWrite {
 		return 0
 	}
-	return min(w.getExcessDelay()+meanExcessFactor*w.meanExcess, maxCongestedWindow)
+	silence := w.writtenAt - cmp.Or(w.silentSince, w.writtenAt)
+	return min(max(w.getExcessDelay()+meanExcessFactor*w.meanExcess, (silence-toleratedSilence)/2), maxCongestedWindow)
 }
 
 // getExcessDelay needs two samples, so that a single stall, such as a failover, delays no later read.
@@ -102,25 +109,31 @@ func (w *writeWindow) observeWrite(now time.Duration) {
 	if w.sample.callID == 0 || now-w.sampledAt > sampleTimeout {
 		w.sample, w.sampledAt = w.queued, now
 	}
+	if w.silentSince == 0 && !w.hasQueuedWrite {
+		w.silentSince = now
+	}
 	w.written, w.writtenAt = w.queued, now
 	w.queued, w.queuedCount, w.hasQueuedWrite = trackedRequest{}, 0, false
 	w.remainingWriteCount = max(w.remainingWriteCount-1, 0)
 }
 
 func (w *writeWindow) observeResponse(response *api.Response, now time.Duration) {
+	if response.Epoch != 0 || response.CallId == w.sample.callID {
+		w.silentSince = 0
+	}
 	if response.CallId == w.written.callID {
 		w.written = trackedRequest{}
 	}
 	if response.CallId != w.sample.callID {
 		return
 	}
-	latency, minLatency := now-w.sampledAt, &w.minReadLatency
-	if w.sample.isWrite {
+	latency, minLatency, isWrite := now-w.sampledAt, &w.minReadLatency, w.sample.isWrite
+	if isWrite {
 		minLatency = &w.minWriteLatency
 	}
 	w.sample = trackedRequest{}
-	// A rejection needs neither a replica nor a disk, so it must not set the minimum.
-	if response.Status == api.Status_STATUS_OK {
+	// A rejection needs neither a replica nor a disk, so it must not set the minimum. The read of an absent key needs a replica.
+	if response.Status == api.Status_STATUS_OK || response.Status == api.Status_STATUS_NOT_FOUND && !isWrite {
 		if *minLatency == 0 || latency < *minLatency {
 			*minLatency = latency
 		}

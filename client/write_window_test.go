@@ -175,6 +175,47 @@ func TestWindowFollowsTheMeanExcessOnlyOverSeconds(t *testing.T) {
 	}
 }
 
+func TestWindowMeasuresTheReadsOfAbsentKeys(t *testing.T) {
+	const get, notFound, delay = api.Operation_OPERATION_GET, api.Status_STATUS_NOT_FOUND, 40 * time.Millisecond
+	w := &windowTest{}
+	for _, latency := range []time.Duration{testMinLatency, delay, delay} {
+		w.exchange(get, notFound, latency)
+	}
+	w.write(&api.Request{Operation: get})
+	w.queue(&api.Request{Operation: get})
+	if actual := w.getDelay(w.now); actual < delay/2 {
+		t.Errorf("the delay is %v, expected at least %v", actual, delay/2)
+	}
+}
+
+func TestWindowHoldsConcurrentReadsWhileNoneHasAnOutcome(t *testing.T) {
+	const get, renew = api.Operation_OPERATION_GET, api.Operation_OPERATION_LEASE_RENEW
+	for name, test := range map[string]struct {
+		silence       time.Duration
+		response      *api.Response
+		queued        api.Operation
+		expectedDelay time.Duration
+	}{
+		"short silence":    {toleratedSilence, nil, get, 0},
+		"silence":          {toleratedSilence + 100*time.Millisecond, nil, get, 50 * time.Millisecond},
+		"long silence":     {5 * time.Second, nil, get, maxCongestedWindow},
+		"answer to a ping": {5 * time.Second, &api.Response{CallId: 9}, get, maxCongestedWindow},
+		"outcome":          {5 * time.Second, &api.Response{CallId: 9, Epoch: 1}, get, 0},
+		"renewal":          {5 * time.Second, nil, renew, 0},
+	} {
+		w := &windowTest{now: time.Second}
+		w.write(&api.Request{Operation: get})
+		w.now += test.silence
+		w.write(&api.Request{Operation: get})
+		if w.queue(&api.Request{Operation: test.queued}); test.response != nil {
+			w.observeResponse(test.response, w.now)
+		}
+		if delay := w.getDelay(w.now); delay != test.expectedDelay {
+			t.Errorf("%s: delay %v, expected %v", name, delay, test.expectedDelay)
+		}
+	}
+}
+
 func TestHeldRequestsShareOneWriteWithoutFurtherTraffic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, err := New(Config{Endpoints: []string{"unused:1"}})
