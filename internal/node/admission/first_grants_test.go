@@ -1,0 +1,34 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+func TestOnlyTheGrantsOfNewClientsReserveNoSlot(t *testing.T) {
+	const acquire, enqueue, clientCount, rateLimit = api.Operation_OPERATION_LEASE_ACQUIRE, api.Operation_OPERATION_LOCK_ENQUEUE, 100, 100
+	granted := &api.Response{Token: 7}
+	for name, test := range map[string]struct {
+		request       *api.Request
+		response      *api.Response
+		expectedPause time.Duration
+	}{
+		"acquisition": {&api.Request{Operation: acquire, Sequence: 15}, granted, 0},
+		"free lock":   {&api.Request{Operation: enqueue, Sequence: 1}, granted, 0},
+		"waiter":      {&api.Request{Operation: enqueue, Sequence: 1}, &api.Response{Ticket: 7}, time.Second},
+		"held lease":  {&api.Request{Operation: acquire, Sequence: 1}, &api.Response{Status: api.Status_STATUS_LEASE_HELD, Token: 7}, time.Second},
+		"old client":  {&api.Request{Operation: acquire, Sequence: maxNewClientSequence + 1}, granted, time.Second},
+		"read":        {&api.Request{Operation: api.Operation_OPERATION_GET}, granted, time.Second},
+	} {
+		schedule := packetSchedule[int]{rateLimit: rateLimit}
+		var pause time.Duration
+		for client := range clientCount {
+			pause = schedule.SchedulePause(client+1, test.request, test.response, time.Second)
+		}
+		if pause != test.expectedPause || schedule.batchCount != clientCount {
+			t.Errorf("%s: the pause is %v after %d batches, expected %v after %d", name, pause, schedule.batchCount, test.expectedPause, clientCount)
+		}
+	}
+}
