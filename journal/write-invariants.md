@@ -28,7 +28,16 @@ An owner cannot tell a standby's failed `if_absent` from that of the caller who 
 The deferral begins at the second rejection, because the time between the two measures the caller's round trip, and most conflicts end with the first. It reuses `OVERLOADED`, which every client retries.
 It begins only if nothing but failures has overtaken the write, or a transaction that starves on one key would defer the failures of another for ever.
 
-The costs: a swap beside standbys takes three attempts instead of two. Their failures wait for one of its round trips, or up to 1 s if it is given up. A caller whose attempts are over 1 s apart still starves.
+The costs: a swap beside standbys takes three attempts instead of two. Their failures wait for one of its round trips, or up to 1 s and their own backoff if it is given up. A caller whose attempts are over 1 s apart still starves.
+
+Over HTTP, with three nodes and the callers on two cores, in three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| Attempts of a transaction, 20 or 100 ms apart, beside three standbys | No success in 9 | 3 |
+| A standby's longest call, with one transaction given up | 16 ms | 1.1 to 1.4 s |
+| The same for another key of the partition | 14 ms | 13 ms |
+| Increments of one counter by eight callers with permits, in 4 s | 151 to 168 | 147 to 166 |
 
 ## Finality in an ended session
 

@@ -1,3 +1,5 @@
+import threading
+
 import pytest
 
 import epochkv
@@ -124,6 +126,26 @@ def test_write_in_an_ended_session_only_repeats_its_outcome(client, key, write_n
     assert client.get(key).version == live_version
     with client.open_session(key + "session") as session:
         assert write(client, key, session, "second") > live_version
+
+
+def test_unfinished_write_never_applies_after_its_repetition_has_failed(proxied_client, proxy, executor, key):
+    session = proxied_client.open_session(key + "session", ttl=3600)
+    write, has_arrived, is_denied = SESSION_WRITES["put"], threading.Event(), threading.Event()
+
+    def delay_put(attempt):
+        if attempt.request.operation == protocol.OPERATION_PUT:
+            has_arrived.set()
+            is_denied.wait(TIMEOUT_SECONDS)
+        return attempt.forward()
+
+    proxy.default_fault = delay_put
+    unfinished = executor.submit(write, proxied_client, key, session, "once")
+    assert has_arrived.wait(TIMEOUT_SECONDS)
+    session.close()
+    with pytest.raises(epochkv.LeaseLostError):
+        write(proxied_client, key, session, "once")
+    is_denied.set()
+    assert isinstance(unfinished.exception(), epochkv.NotAppliedError | epochkv.OutcomeUnknownError)
 
 
 @pytest.mark.parametrize(

@@ -357,7 +357,9 @@ class Engine:
             if now - route.seen_time > _MAX_SEEN_VERSION_AGE_SECONDS:
                 self._wait_for_probe(call, route)
                 return False
-            request.sequence, request.seen_version, call.seen_time = 0, route.seen_version, route.seen_time
+            request.seen_version, call.seen_time = route.seen_version, route.seen_time
+            if request.operation != protocol.OPERATION_RESOLVE:  # Its request ID names a write or an ended session.
+                request.sequence = 0
         request.is_retry = request.sequence != 0
         if request.sequence == 0:
             request.client_id, request.sequence = self._client_id, next(self._sequences)

@@ -15,6 +15,8 @@ from ..api.request_pb2 import Request, Response
 from ._handles import Handles
 
 _VERIFICATION_SECONDS = 5.0
+# With a session's proof and token, it is the request ID of a RESOLVE that is final for the writes in that session.
+_ENDED_SESSION_CLIENT_ID = 0xFFFFFFFF << 32
 _FAILURES: dict[int, tuple[type[Error], str]] = {
     protocol.STATUS_NOT_FOUND: (_errors.NotFoundError, "not found"),
     protocol.STATUS_CONDITION_FAILED: (_errors.ConditionFailedError, "a condition is false"),
@@ -67,6 +69,7 @@ class Caller:
             resolution = Request(
                 operation=protocol.OPERATION_RESOLVE, key=keys[0], idempotency_key=request.idempotency_key
             )
+            resolution.client_id, resolution.sequence = _ENDED_SESSION_CLIENT_ID | session._session_proof, session.token
             outcome = await self.engine.execute(resolution, self.timeout, is_write=True)
             if outcome.status == protocol.STATUS_NEVER_APPLIED:
                 raise
