@@ -17,6 +17,8 @@ type storedRegistry struct {
 	// others and groupGeneration are as in wire.StoredRegistry, and removedDigest is as in wire.Report.
 	others                         map[ids.Node]*wire.NodeInfo
 	groupGeneration, removedDigest uint64
+	// isGroupNew is set from a rise of groupGeneration until a leader has answered.
+	isGroupNew bool
 	// loggedVersion is the cluster version in the last record, or 0.
 	loggedVersion ids.ClusterVersion
 	hasChanged    bool
@@ -69,7 +71,7 @@ func (r *storedRegistry) setOwn(info *wire.NodeInfo) {
 // admitGeneration returns false if generation is that of a group of the controller which another has replaced.
 func (r *storedRegistry) admitGeneration(generation uint64) bool {
 	if generation > r.groupGeneration {
-		r.groupGeneration, r.hasChanged = generation, true
+		r.groupGeneration, r.hasChanged, r.isGroupNew = generation, true, true
 	}
 	return generation == r.groupGeneration
 }

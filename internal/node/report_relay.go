@@ -18,6 +18,10 @@ import (
 func (n *Node) selectRelayPeer(now time.Duration) {
 	l := &n.controller
 	l.isDirect = !l.isSilent(now) && !l.needsRelay() && l.target != l.relayPeer
+	if n.registry.isGroupNew && !l.isSilent(now) {
+		// The timeouts were those of the lost group, whose leader can have had the same address.
+		n.registry.isGroupNew, l.leaderTimeoutAt = false, now-relayDuration
+	}
 	if l.target == l.relayPeer || !l.needsRelay() {
 		return
 	}
