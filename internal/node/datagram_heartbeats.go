@@ -16,9 +16,12 @@ const (
 	stallDelay = 2 * heartbeatInterval
 	// stalledLinkTimeout ends the reachability of a peer that answers only datagrams. The link is redialed before then.
 	stalledLinkTimeout = 3 * time.Second
+	// congestionMemory is the time for which reports list a link that has stalled for reachabilityTimeout.
+	congestionMemory = 10 * time.Second
 	// Each link also carries a datagram every probeInterval, whose sequence shows packet loss.
 	// While the node has a recent loss on any link, it sends one every lossProbeInterval, and asks for an echo.
 	// A link with a queue is left out, because more packets would sustain its loss.
+	// An unreachable peer is asked as often, until it has not answered for stalledLinkTimeout.
 	probeInterval, lossProbeInterval = time.Second, 50 * time.Millisecond
 )
 
@@ -29,6 +32,10 @@ type heartbeatExchange struct {
 	answeredUntil time.Duration
 	isEchoDue     bool
 	probeDueAt    time.Duration
+	// congestionExpiresAt is congestionMemory after the last time at which only datagrams passed.
+	congestionExpiresAt time.Duration
+	// isListed is set while the reports list the peer as congested.
+	isListed bool
 }
 
 func (p *peer) isLinkStalled(now time.Duration) bool {
@@ -40,6 +47,23 @@ func (p *peer) isCongested(now time.Duration) bool {
 	return p.isLinkStalled(now) && now < p.heartbeats.answeredUntil && now-p.echoedAt < stalledLinkTimeout
 }
 
+// trackCongestion tells the controller whether an unreachable peer still answers, and which links have stalled recently.
+func (d *failureDetector) trackCongestion(p *peer, now time.Duration) {
+	exchange := &p.heartbeats
+	isAnswering := now < exchange.answeredUntil
+	if isAnswering && now-p.echoedAt >= reachabilityTimeout {
+		exchange.congestionExpiresAt = now + congestionMemory
+	}
+	if isListed := now < exchange.congestionExpiresAt && (p.isReachable || isAnswering); isListed != exchange.isListed {
+		exchange.isListed = isListed
+		d.onChange()
+	}
+}
+
+func (d *failureDetector) listCongested() []uint32 {
+	return d.listPeers(func(p *peer) bool { return p.heartbeats.isListed })
+}
+
 func (d *failureDetector) sendDueDatagram(p *peer, now time.Duration) {
 	exchange, isStalled := &p.heartbeats, p.isLinkStalled(now)
 	isProbeDue := now >= exchange.probeDueAt
@@ -47,7 +71,7 @@ func (d *failureDetector) sendDueDatagram(p *peer, now time.Duration) {
 		return
 	}
 	interval, hasRecentLoss := probeInterval, now < d.lossExpiresAt && p.isReachable && !p.timer.quality.hasQueue
-	if hasRecentLoss {
+	if hasRecentLoss || !p.isReachable && now-max(p.echoedAt, exchange.answeredUntil) < stalledLinkTimeout {
 		interval = lossProbeInterval
 	}
 	exchange.isEchoDue, exchange.probeDueAt = false, now+interval
@@ -57,7 +81,7 @@ func (d *failureDetector) sendDueDatagram(p *peer, now time.Duration) {
 	}
 	d.host.Send(p.address, host.ChannelHeartbeat, &wire.Heartbeat{
 		ClusterId: d.clusterID, From: uint32(d.self), FromIncarnation: uint64(d.incarnation), ToIncarnation: uint64(p.incarnation),
-		Sequence: exchange.sentSequence, EchoedSequence: exchange.receivedSequence, NeedsEcho: isStalled || isProbeDue && hasRecentLoss,
+		Sequence: exchange.sentSequence, EchoedSequence: exchange.receivedSequence, NeedsEcho: isStalled || isProbeDue && (hasRecentLoss || !p.isReachable),
 	})
 }
 

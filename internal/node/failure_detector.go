@@ -35,7 +35,7 @@ type peerHealth struct {
 type failureDetector struct {
 	*environment
 	outboxes *outboxSet
-	// onChange is called when the reachability of a peer changes.
+	// onChange is called when the reachability or the congestion of a peer changes.
 	onChange func()
 	// shared lists the monitored peers.
 	shared   []*peer
@@ -103,8 +103,9 @@ func (d *failureDetector) handleLinkFailure(address string) {
 		// TCP aborts a link that has stalled for long. It is dialed again.
 		if !p.isCongested(d.host.Now()) {
 			// Only the echo of a later message shows that the peer is back.
-			p.echoedRound = d.outboxes.lastRound.Load()
+			p.echoedRound, p.heartbeats.answeredUntil = d.outboxes.lastRound.Load(), 0
 			d.setReachable(p, false)
+			d.trackCongestion(p, d.host.Now())
 		}
 	}
 }
@@ -117,6 +118,7 @@ func (d *failureDetector) tick(now time.Duration) {
 		if now-p.echoedAt >= reachabilityTimeout && !p.isCongested(now) {
 			d.setReachable(p, false)
 		}
+		d.trackCongestion(p, now)
 		d.sendDueDatagram(p, now)
 		d.outboxes.queueDueHeartbeat(p, now)
 	}

@@ -66,6 +66,7 @@ func (n *Node) sendReport(now time.Duration) {
 		Quotas: n.buildQuotaReport(), CpuPermille: n.measureCPUUsage(now), WriteLatencyMs: uint32(n.getWriteLatency(now).Milliseconds()),
 	}
 	report.Links = n.peers.delays.listLinkReports(n.peers.detector.shared, l.drops.hasRecentDrops(n.config.CountDroppedDatagrams, now))
+	report.CongestedPeers = n.peers.detector.listCongested()
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
 	report.Doubt, report.Placement = n.doubt, n.partitions.findPlacement()
 	report.Authorities = n.mergeClusterKeys(nil)

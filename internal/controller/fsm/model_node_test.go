@@ -49,6 +49,8 @@ type modelNode struct {
 	responsiveness              *wire.Responsiveness
 	restore                     *wire.RestoreState
 	links                       []*wire.LinkReport
+	// congestedPeers answer datagrams while they run, even across a cut.
+	congestedPeers []*modelNode
 	// memoryQuotaBytes is 0 for none. A copy takes as much memory as it has live bytes.
 	memoryQuotaBytes uint64
 
@@ -350,6 +352,11 @@ func (n *modelNode) buildReport() *wire.Report {
 	}
 	report.Authorities, report.WriteLatencyMs = n.authorities, uint32(n.cluster.writeLatency.Milliseconds())
 	report.OwnershipLimits = n.ownershipLimits
+	for _, peer := range n.congestedPeers {
+		if peer.isActive() || !n.isUnreachable(peer.id) {
+			report.CongestedPeers = append(report.CongestedPeers, peer.id)
+		}
+	}
 	if n.memoryQuotaBytes != 0 {
 		report.Quotas = &wire.QuotaReport{MemoryBytes: n.memoryQuotaBytes}
 	}
@@ -385,7 +392,7 @@ func (n *modelNode) isUnreachable(id uint32) bool {
 
 func hasUrgentChange(previous, report *wire.Report) bool {
 	return previous == nil || previous.IsDiskStalled != report.IsDiskStalled || previous.IsStopping != report.IsStopping ||
-		!slices.Equal(previous.UnreachablePeers, report.UnreachablePeers) ||
+		!slices.Equal(previous.UnreachablePeers, report.UnreachablePeers) || !slices.Equal(previous.CongestedPeers, report.CongestedPeers) ||
 		!slices.EqualFunc(previous.Copies, report.Copies, func(a, b *wire.CopyReport) bool {
 			return a.PromisedEpoch == b.PromisedEpoch && a.IsCurrent == b.IsCurrent && a.OwnerPhase == b.OwnerPhase && a.IsSplitting == b.IsSplitting &&
 				(a.InfoRevision == 0) == (b.InfoRevision == 0) && slices.Equal(a.InSyncFollowers, b.InSyncFollowers)

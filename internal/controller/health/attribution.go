@@ -65,6 +65,8 @@ func (h *View) AttributeLinkFaults() (marked []*state.Node) {
 			health.blame.Stop()
 		case health.IsSlow:
 			h.noteSymptom(n, symptoms[n])
+		case h.isAmidCongestion(n):
+			health.blame.Stop()
 		case now-health.blame.Start(now) >= h.policy.SilenceTimeout:
 			h.noteSymptom(n, symptoms[n])
 			marked = append(marked, n)

@@ -18,6 +18,8 @@ type ownerFault struct {
 	isCertain bool
 	// mayBeLoad is set if the owner is saturated, so that its heartbeats can be lost in a queue.
 	mayBeLoad bool
+	// mayBeCongestion is set if stalled links would explain the fault.
+	mayBeCongestion bool
 }
 
 // failOver begins an epoch, and returns true, if fault is certain or has lasted, and another epoch can be activated.
@@ -27,12 +29,18 @@ func (r *reconciler) failOver(p *state.Partition, owner *state.Node, fault owner
 		r.GetProgress(p).Suspicion.Stop()
 		return false
 	}
-	if !fault.isCertain && !r.hasLasted(p, ownership.Unavailable, r.getFailoverDelay(p, owner, fault)) {
+	if hasLasted := r.hasLasted(p, ownership.Unavailable, r.getFailoverDelay(p, owner, fault)); !hasLasted && !fault.isCertain {
+		return false
+	}
+	holdEnd := noHold
+	if fault.mayBeCongestion {
+		holdEnd = r.GetProgress(p).Suspicion.StartedAt + failoverHoldFactor*r.policy.SilenceTimeout
+	}
+	if !r.tryBegin(p, &wire.PartitionChange{Begin: epoch, Reason: "failover: " + fmt.Sprintf(fault.format, owner.Info.Name)}, holdEnd) {
 		return false
 	}
 	r.noteFailure(owner)
 	r.counters.Failovers++
-	r.proposer.ProposeBegin(p, &wire.PartitionChange{Begin: epoch, Reason: "failover: " + fmt.Sprintf(fault.format, owner.Info.Name)})
 	return true
 }
 
@@ -61,7 +69,10 @@ func (r *reconciler) findOwnerFault(p *state.Partition, s *situation) ownerFault
 		return ownerFault{format: "the state of %s differed from that of both replicas", isCertain: true}
 	case s.IsIsolated(0):
 		mayBeLoad := r.health.HasRecentReport(owner) && r.health.IsSaturated(owner)
-		return ownerFault{format: "%s was unreachable from both replicas", isCertain: !mayBeLoad && r.areReplicasCertain(p, owner), mayBeLoad: mayBeLoad}
+		return ownerFault{
+			format: "%s was unreachable from both replicas", isCertain: !mayBeLoad && r.areReplicasCertain(p, owner),
+			mayBeLoad: mayBeLoad, mayBeCongestion: true,
+		}
 	case s.Members[0].IsStalled:
 		return ownerFault{format: "the disk of %s stalled"}
 	case r.hasResigned(p, owner):
@@ -71,7 +82,7 @@ func (r *reconciler) findOwnerFault(p *state.Partition, s *situation) ownerFault
 	case !r.GetProgress(p).hasServed && !p.Info.IsComplete &&
 		r.queue.hasElapsed(p, r.GetProgress(p).epochProgress.changedAt, r.policy.ChangeTimeout):
 		// The owner may be cut off from the controller, and then never learns that its epoch is active.
-		return ownerFault{format: "%s did not confirm that it serves", isCertain: true}
+		return ownerFault{format: "%s did not confirm that it serves", isCertain: true, mayBeCongestion: true}
 	default:
 		return ownerFault{}
 	}

@@ -49,10 +49,13 @@ func (r *reconciler) reconcileOwner(p *state.Partition, report *wire.CopyReport)
 	if !r.hasLasted(p, defect, r.getHandoverDelay(defect)) || !r.mayHandOver(p, owner, defect) {
 		return false
 	}
-	r.proposer.ProposeBegin(p, &wire.PartitionChange{
+	holdEnd := noHold
+	if defect == ownership.Slow {
+		holdEnd = endlessHold
+	}
+	return r.tryBegin(p, &wire.PartitionChange{
 		Begin: state.NewEpoch(successor, p.Info.Active.Members), Reason: fmt.Sprintf(handoverFormats[defect], owner.Info.Name),
-	})
-	return true
+	}, holdEnd)
 }
 
 // describeSituation leaves CanReplace and CanSucceed to chooseSuccessor, because they take longer and seldom matter.
@@ -155,6 +158,9 @@ func (r *reconciler) mayHandOver(p *state.Partition, owner *state.Node, defect o
 		return true
 	case !r.queue.hasReached(p, r.postponedUntil):
 		return false
+	case defect == ownership.Slow && r.getShedSuccessor(p) == nil && r.lacksZone(p):
+		// The owner would stay in every quorum, and its few peers would take all its requests. The shedder checks their room.
+		return false
 	case defect == ownership.Slow: // A partition stays where an operator has moved it since the detection.
 		return p.MovePinnedUntil-r.policy.PinDuration < r.health.GetHealth(owner).DetectedAt
 	case r.IsDiverged(p):
@@ -163,6 +169,12 @@ func (r *reconciler) mayHandOver(p *state.Partition, owner *state.Node, defect o
 		return defect == ownership.Undrainable || p.Plan.GetLearner() != 0 ||
 			r.queue.hasElapsed(p, progress.missingAt, r.policy.RepairDelay) && r.queue.hasElapsed(p, progress.missingAt, r.health.GetRepairDelay())
 	}
+}
+
+// lacksZone reports whether p lacks a member whose zone is down.
+func (r *reconciler) lacksZone(p *state.Partition) bool {
+	member := r.FindNode(r.GetProgress(p).MissingMember)
+	return member != nil && member.Info.Zone != "" && r.health.IsZoneDown(member.Info.Zone)
 }
 
 // trackMissingMember keeps the time since which the owner of p has lacked one member.

@@ -39,7 +39,16 @@ func (r *reconciler) reconcilePlan(p *state.Partition, report *wire.CopyReport) 
 		r.GetProgress(p).planProgress.changedAt = r.clock.Now()
 		return false
 	}
-	r.proposer.ProposeBegin(p, &wire.PartitionChange{Begin: epoch, Reason: p.Plan.Reason})
+	holdEnd := noHold
+	// A node that owns far less than the others, as after its return, is what ends their congestion.
+	if owner, successor := r.GetNode(p.Info.Active.Owner), r.GetNode(epoch.Owner); p.Plan.Learner == 0 && !p.Plan.IsRequested &&
+		successor != owner && 4*r.GetPlanning(successor).OwnerCount >= 3*r.GetPlanning(owner).OwnerCount {
+		holdEnd = endlessHold
+	}
+	if !r.tryBegin(p, &wire.PartitionChange{Begin: epoch, Reason: p.Plan.Reason}, holdEnd) {
+		r.GetProgress(p).planProgress.changedAt = r.clock.Now()
+		return false
+	}
 	return true
 }
 

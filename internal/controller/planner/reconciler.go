@@ -84,7 +84,7 @@ func (r *reconciler) reconcileTarget(p *state.Partition) {
 	}
 	r.GetProgress(p).epochProgress.observe(report, r.clock.Now())
 	r.GetProgress(p).hasStalled = r.GetProgress(p).hasStalled || report.GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_STALLED
-	fault := r.findTargetFault(p, report)
+	fault, mayBeCongestion := r.findTargetFault(p, report)
 	timeout, mayBeSlow := r.policy.ChangeTimeout, fault == "" && report != nil &&
 		r.successors.canActivate(p, r.GetNode(target.Owner), target)
 	if mayBeSlow {
@@ -106,33 +106,42 @@ func (r *reconciler) reconcileTarget(p *state.Partition) {
 	change := &wire.PartitionChange{Begin: epoch, Reason: fmt.Sprintf("epoch %d was superseded: %s", target.Number, fault)}
 	if p.Plan != nil && state.IsPlanFulfilled(p.Plan, target) {
 		change.AbortReason = fault
+	}
+	holdEnd := noHold
+	if mayBeCongestion {
+		holdEnd = r.GetProgress(p).epochProgress.changedAt + r.policy.PlanTimeout
+	}
+	if !r.tryBegin(p, change, holdEnd) {
+		return
+	}
+	if change.AbortReason != "" {
 		r.noteAbort(p)
 	}
 	r.GetProgress(p).timeoutCount += state.CountIf(mayBeSlow)
 	r.counters.Supersessions++
-	r.proposer.ProposeBegin(p, change)
 }
 
 // findTargetFault returns the evidence that the target cannot finish, or "". report is that of its owner, or nil.
-func (r *reconciler) findTargetFault(p *state.Partition, report *wire.CopyReport) string {
+// mayBeCongestion is set if stalled links would explain that fault, or a timeout.
+func (r *reconciler) findTargetFault(p *state.Partition, report *wire.CopyReport) (fault string, mayBeCongestion bool) {
 	target := p.Info.Target
 	owner := r.GetNode(target.Owner)
 	switch {
 	case !r.IsOwnerRegistered(target):
-		return describeDeparture(owner)
+		return describeDeparture(owner), false
 	case target.Doubt != r.Doubt:
-		return "the controller may have lost changes"
+		return "the controller may have lost changes", false
 	case report.GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_STALLED:
-		return fmt.Sprintf("%s could not fetch the log", owner.Info.Name)
+		return fmt.Sprintf("%s could not fetch the log", owner.Info.Name), false
 	case r.health.IsCutFromAll(owner, target.Members):
-		return fmt.Sprintf("%s was unreachable from the other members", owner.Info.Name)
+		return fmt.Sprintf("%s was unreachable from the other members", owner.Info.Name), true
 	}
 	for _, id := range target.Members {
 		if member := r.GetNode(id); !slices.Contains(p.Info.Active.GetMembers(), id) && !r.health.CanAcknowledge(owner, member) {
-			return fmt.Sprintf("the new member %s stopped working", member.Info.Name)
+			return fmt.Sprintf("the new member %s stopped working", member.Info.Name), false
 		}
 	}
-	return ""
+	return "", true
 }
 
 // describeDeparture says why an incarnation of n is no longer registered.

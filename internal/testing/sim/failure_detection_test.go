@@ -45,3 +45,15 @@ func TestPausedOwnerIsReplacedInTimeAmidLostPackets(t *testing.T) {
 		s.waitUntil(750*time.Millisecond, "a failover", func() bool { return s.observer.beginCount > beginCount })
 	})
 }
+
+func TestStallsOfAllLinksChangeNoOwner(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		sites := s.startClusterInSites()
+		beginCount := s.observer.beginCount
+		for _, lossy := range sites {
+			lossy.setFault(pathFault{lossProbability: 0.3}, sites...)
+		}
+		s.runFor(20 * time.Second)
+		s.require(s.observer.beginCount == beginCount, "%d epochs began, expected none", s.observer.beginCount-beginCount)
+	})
+}

@@ -1,0 +1,56 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// Congestion that all nodes share changes no owner: the successor would have it too, and the change adds to the load.
+// See journal/shared-congestion.md.
+
+// SharesCongestion reports whether the owner of epoch answers another member, and is amid congestion.
+func (h *View) SharesCongestion(epoch *wire.EpochInfo) bool {
+	owner := h.GetNode(epoch.Owner)
+	return slices.ContainsFunc(epoch.Members, func(id uint32) bool {
+		return id != epoch.Owner && h.HasRecentReport(h.GetNode(id)) && h.getsAnswers(h.GetNode(id), owner)
+	}) && h.isAmidCongestion(owner)
+}
+
+// isAmidCongestion reports whether most links between the peers of n and other nodes are congested.
+func (h *View) isAmidCongestion(n *state.Node) bool {
+	// A fault of the zone or rack of n can affect most links, so those count only if no other is left.
+	var distant, near linkCount
+	for _, peer := range h.listReportingPeers(n) {
+		for _, other := range h.listReportingPeers(peer) {
+			switch {
+			case other == n || !h.getsAnswers(peer, other):
+			case sharesFailureDomain(n, peer) || sharesFailureDomain(n, other):
+				near = near.add(h.isCongested(peer, other))
+			default:
+				distant = distant.add(h.isCongested(peer, other))
+			}
+		}
+	}
+	return distant.isMostlyBad() || distant.total == 0 && near.isMostlyBad()
+}
+
+// isCongested reports whether the link has stalled recently, or both of its ends have the delay of a saturated node.
+func (h *View) isCongested(a, b *state.Node) bool {
+	return h.reportsCongested(a, b) || h.reportsCongested(b, a) ||
+		min(h.GetSustainedDelay(a), h.GetSustainedDelay(b)) >= saturatedDelayFactor*h.policy.SlowNodeDelay
+}
+
+// getsAnswers reports whether n has no evidence that peer has failed or is cut off.
+func (h *View) getsAnswers(n, peer *state.Node) bool {
+	return !h.ReportsUnreachable(n, peer) || h.reportsCongested(n, peer)
+}
+
+func (h *View) reportsCongested(n, peer *state.Node) bool {
+	return slices.Contains(h.GetReport(n).GetCongestedPeers(), peer.Info.Node)
+}
+
+func sharesFailureDomain(a, b *state.Node) bool {
+	return a.Info.Zone == b.Info.Zone && (a.Info.Zone != "" || a.Rack != "" && a.Rack == b.Rack)
+}
