@@ -23,6 +23,8 @@ const (
 	maxTimeoutDoublings = 2
 	// relayDuration is the time after which it addresses the leader directly again.
 	relayDuration = time.Minute
+	// standbyInterval is the time between two messages to each follower. A server closes a link that is idle for a minute.
+	standbyInterval = 20 * time.Second
 	// routeQueryLimit is the least number of partitions that one query asks for if the first is unknown.
 	routeQueryLimit = 64
 	// staleRouteQueryLimit is the number that it asks for otherwise. A failure outdates the routes of many partitions at once.
@@ -50,6 +52,7 @@ type controllerLink struct {
 	// challengeDoubt is the doubt in the last challenge, and doubtChangeCount the number of its changes.
 	challengeDoubt, doubtChangeCount uint64
 	waitLoggedAt                     time.Duration
+	standbyDueAt                     time.Duration
 
 	sequence        uint64
 	sentAt, heardAt time.Duration
@@ -187,6 +190,23 @@ func (n *Node) sendToController(envelope *wire.Envelope) {
 	envelope.AsksForRelay = n.controller.needsRelay()
 	envelope.GroupGeneration, envelope.Summary = n.registry.groupGeneration, n.newClusterSummary()
 	n.sendEnvelopeOn(n.controller.channel, n.controller.target, envelope)
+}
+
+// takeDueFollowers returns the followers once in each standbyInterval, while the leader answers.
+func (l *controllerLink) takeDueFollowers(now time.Duration) []string {
+	if now < l.standbyDueAt || !l.isDirect || l.isAwaitingAnswer || l.channel != host.ChannelMain {
+		return nil
+	}
+	l.standbyDueAt = now + standbyInterval
+	return slices.DeleteFunc(slices.Clone(l.addresses), func(address string) bool { return address == l.leader })
+}
+
+// keepStandbyLinks makes each follower answer with a hint, which keeps both directions connected. A zone can fail together
+// with the leader, and the failover would otherwise wait for two dials and their handshakes, on the busiest links.
+func (n *Node) keepStandbyLinks(now time.Duration) {
+	for _, address := range n.controller.takeDueFollowers(now) {
+		n.sendEnvelope(address, &wire.Envelope{GroupGeneration: n.registry.groupGeneration})
+	}
 }
 
 // admitQuery returns the member that node self asks about partition id, or "" if it has just asked, or has asked too much.

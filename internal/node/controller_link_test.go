@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -72,5 +73,18 @@ func TestRouteQueriesSpreadOverMembersAndAreBounded(t *testing.T) {
 	}
 	if admittedCount != maxRouteQueryCount {
 		t.Errorf("%d simultaneous queries were admitted, expected %d", admittedCount, maxRouteQueryCount)
+	}
+}
+
+func TestEachFollowerIsCalledBeforeItsLinkIsIdleForAMinute(t *testing.T) {
+	link := newControllerLink(testControllers)
+	link.setAddresses(testControllers)
+	link.isDirect = true
+	var called []string
+	for now := time.Second; now < time.Minute; now += time.Second {
+		called = append(called, link.takeDueFollowers(now)...)
+	}
+	if expected := slices.Repeat([]string{"c2", "c3"}, 3); !slices.Equal(called, expected) {
+		t.Errorf("the node has called %v, expected %v", called, expected)
 	}
 }

@@ -50,6 +50,7 @@ func (n *Node) requestProgressReport(now time.Duration) {
 func (n *Node) sendReport(now time.Duration) {
 	l := &n.controller
 	n.selectRelayPeer(now)
+	n.keepStandbyLinks(now)
 	if !l.isDue(now, n.partitions.countPartitions()) {
 		return
 	}
