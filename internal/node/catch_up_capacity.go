@@ -25,9 +25,12 @@ type catchUpCapacity struct {
 	log *nodeLog
 }
 
-func (c catchUpCapacity) MayRun() bool { return c.background.MayRun() }
+func (c catchUpCapacity) MayRun() bool { return c.background.MayRun() && c.catchUpRate.maySend() }
+
+func (c catchUpCapacity) GetBurstBytes() int { return c.catchUpRate.getBurstBytes() }
 
 func (c catchUpCapacity) Charge(byteCount, entryCount int) {
+	c.catchUpRate.charge(byteCount)
 	byteCount = max(byteCount, entryCount*entryCostBytes)
 	c.background.Charge(time.Duration(byteCount) * time.Second / time.Duration(costDivisor*c.tuning.LearnerBytesPerSecond))
 }
@@ -42,7 +45,7 @@ func (c catchUpCapacity) GrantCredits() (windowBytes, backlogBytes int) {
 		return windowBytes, 1
 	}
 	shareBytes := int(float64(c.tuning.LearnerBytesPerSecond) * c.background.GetShare() * host.TickInterval.Seconds() / 2)
-	return windowBytes, max(min(shareBytes, 2*c.tuning.AppendBytes, windowBytes), 1)
+	return windowBytes, max(min(shareBytes, 2*c.tuning.AppendBytes, windowBytes, c.GetBurstBytes()), 1)
 }
 
 // isRenewalDeferrable reports whether request is a renewal that counts toward the write limit of a serving owner.

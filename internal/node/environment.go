@@ -42,6 +42,8 @@ type nodeIdentity struct {
 
 	// background tells snapshots, catch-up, expiry and other deferrable work when to run.
 	background admission.BackgroundShare
+	// catchUpRate further limits the catch-up while the node's links have a queue.
+	catchUpRate catchUpRate
 
 	isStopped atomic.Bool
 	// hasSpaceError is set if a disk job has failed with ENOSPC since the last checkDiskSpace.

@@ -28,6 +28,8 @@ type peerHealth struct {
 	// hasFailed distinguishes an unreachable peer from one that was not monitored yet.
 	hasFailed  bool
 	heartbeats heartbeatExchange
+	// baseRoundTrip is that of the link without a queue, or 0. It outlasts a restart of the peer.
+	baseRoundTrip time.Duration
 }
 
 // failureDetector decides which peers are reachable. Every message counts as a heartbeat.

@@ -17,6 +17,8 @@ const (
 type roundTripMean struct {
 	sum   time.Duration
 	count int
+	// previous is the mean of the last interval that has had a round trip.
+	previous time.Duration
 	// floor is the link's own shortest round trip, so that a distant node is not taken for a slow one, even without zones.
 	floor time.Duration
 }
@@ -27,9 +29,9 @@ func (m *roundTripMean) add(roundTrip time.Duration) {
 
 // takeExcess returns the interval's mean above the floor, and starts the next interval. count must be positive.
 func (m *roundTripMean) takeExcess() time.Duration {
-	excess := m.sum/time.Duration(m.count) - m.floor
-	*m = roundTripMean{floor: m.floor + floorGrowth}
-	return excess
+	mean, floor := m.sum/time.Duration(m.count), m.floor
+	*m = roundTripMean{previous: mean, floor: floor + floorGrowth}
+	return mean - floor
 }
 
 // meanDelayHistory holds the node's mean delay in each of the latest delay intervals, starting with the last complete one.

@@ -175,6 +175,7 @@ func (n *Node) Tick() {
 	if isReportDue {
 		n.requestReport()
 	}
+	n.catchUpRate.advance(&n.peers.delays, n.peers.detector.shared, now)
 	n.skippedTickCount++
 	if n.skippedTickCount > min(n.partitions.countPartitions()/copiesPerTick, maxSkippedTickCount) {
 		n.skippedTickCount = 0

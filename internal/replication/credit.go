@@ -24,6 +24,8 @@ type Background interface {
 	MayRun() bool
 	// Charge counts the handling of byteCount bytes, of which the node applies entryCount entries, as such work.
 	Charge(byteCount, entryCount int)
+	// GetBurstBytes returns the backlog that the node's links take at once.
+	GetBurstBytes() int
 	// GrantCredits returns the values of wire.AppendReply's window_bytes and backlog_bytes. Both are above 0.
 	GrantCredits() (windowBytes, backlogBytes int)
 }
@@ -111,7 +113,7 @@ func (c *Copy) getBacklogBudget(f *follower) int {
 	if credit.usedBytes > 0 && c.config.Peers.HasEchoed(f.node, credit.round) {
 		credit.usedBytes = 0
 	}
-	return credit.grantedBytes - credit.usedBytes
+	return min(credit.grantedBytes, c.config.Background.GetBurstBytes()) - credit.usedBytes
 }
 
 // spendBacklogBudget follows getBacklogBudget.

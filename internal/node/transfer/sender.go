@@ -89,12 +89,21 @@ func (s *Sender) EndStaleSends(now time.Duration) {
 func (s *Sender) Advance(now time.Duration) {
 	s.startSends()
 	for _, send := range s.sends {
-		if count := len(send.inFlight); count > 0 && now-send.activeAt >= chunkTimeout {
+		if count := len(send.inFlight); count > 0 && now-send.activeAt >= send.getChunkTimeout() {
 			// The reply to the newest chunk reveals whether earlier ones were lost.
 			send.transmitChunk(send.inFlight[count-1])
 		}
 		send.fillWindow()
 	}
+}
+
+// getChunkTimeout doubles while no reply comes, because the chunks can still be queued on a slow link.
+// That of an urgent transfer is fixed, since its receiver preempts others only while it keeps hearing it.
+func (send *snapshotSend) getChunkTimeout() time.Duration {
+	if send.isUrgent() {
+		return chunkTimeout
+	}
+	return max(chunkTimeout, send.activeAt-send.awaitedSince)
 }
 
 // ReportProgress tells every copy which peers have advanced since the last call.

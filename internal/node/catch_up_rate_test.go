@@ -1,0 +1,78 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
+)
+
+// linkModel is a node's link that carries spareRate bytes a second beside the requests, behind an unbounded queue.
+type linkModel struct {
+	rate                    catchUpRate
+	monitor                 delayMonitor
+	peers                   []*peer
+	now, pathDelay, backlog time.Duration
+	spareRate               int
+}
+
+func newLinkModel(spareRate int) *linkModel {
+	m := &linkModel{peers: []*peer{{node: 1}, {node: 2}}, pathDelay: 2 * time.Millisecond, spareRate: spareRate}
+	m.run(time.Second, false)
+	return m
+}
+
+// run returns the mean rate of the catch-up, and the longest delay of the queue.
+func (m *linkModel) run(duration time.Duration, isCatchingUp bool) (bytesPerSecond int, maxBacklog time.Duration) {
+	const maxTickBytes = 512 << 10
+	sentBytes := 0
+	for end := m.now + duration; m.now < end; m.now += host.TickInterval {
+		m.backlog = max(m.backlog-host.TickInterval, 0)
+		for _, p := range m.peers {
+			p.timer.quality.observeRoundTrip(m.pathDelay + m.backlog)
+			p.timer.mean.add(m.pathDelay + m.backlog)
+		}
+		// TCP's windows bound the queue.
+		if isCatchingUp && m.rate.maySend() && m.backlog < 200*time.Millisecond {
+			byteCount := min(m.rate.getBurstBytes(), maxTickBytes)
+			m.rate.charge(byteCount)
+			sentBytes, m.backlog = sentBytes+byteCount, m.backlog+time.Duration(byteCount)*time.Second/time.Duration(m.spareRate)
+		}
+		maxBacklog = max(maxBacklog, m.backlog)
+		m.monitor.tick(m.peers, 0, m.now)
+		m.rate.advance(&m.monitor, m.peers, m.now)
+	}
+	return int(float64(sentBytes) / duration.Seconds()), maxBacklog
+}
+
+func TestCatchUpTakesMostOfTheSpareRateAndLeavesTheQueueShort(t *testing.T) {
+	const spareRate = 4 << 20
+	m := newLinkModel(spareRate)
+	m.run(5*time.Second, true)
+	if rate, maxBacklog := m.run(30*time.Second, true); rate < spareRate/2 || maxBacklog > 150*time.Millisecond {
+		t.Errorf("%d bytes a second with a queue of up to %v, expected at least %d and at most 150 ms", rate, maxBacklog, spareRate/2)
+	}
+}
+
+func TestCatchUpStartsSlowlyOnBusyLinksAndSpeedsUpOnCalmOnes(t *testing.T) {
+	m := newLinkModel(maxCatchUpRate)
+	m.pathDelay += 2 * minQueueDelay
+	m.run(5*time.Second, false)
+	if rate, _ := m.run(10*time.Second, true); rate < minCatchUpRate*9/10 || rate > minCatchUpRate*11/10 {
+		t.Errorf("%d bytes a second on busy links, expected about %d", rate, minCatchUpRate)
+	}
+	m.pathDelay -= 2 * minQueueDelay
+	m.run(3*time.Second, true)
+	if rate, _ := m.run(time.Second, true); rate < 40<<20 {
+		t.Errorf("%d bytes a second 3 s after the end of the queue, expected at least %d", rate, 40<<20)
+	}
+}
+
+func TestLongerPathLimitsTheCatchUpOnlyForMinutes(t *testing.T) {
+	m := newLinkModel(maxCatchUpRate)
+	m.pathDelay += 100 * time.Millisecond
+	m.run(4*time.Minute, true)
+	if rate, _ := m.run(time.Second, true); rate < 40<<20 {
+		t.Errorf("%d bytes a second, expected at least %d", rate, 40<<20)
+	}
+}
