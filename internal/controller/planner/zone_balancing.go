@@ -19,7 +19,7 @@ const (
 // partitions, and passes on some of its own. No copy moves, and no partition moves a second time.
 func (r *round) balanceSurvivors() {
 	index := slices.IndexFunc(r.Nodes, func(n *state.Node) bool {
-		return slices.Contains(r.impairedZones, n.Info.Zone) && r.health.GetHealth(n).IsSlow && r.health.HasSymptom(n)
+		return slices.Contains(r.impairedZones, n.Info.Zone) && r.health.GetHealth(n).IsSlow
 	})
 	if index < 0 {
 		return
