@@ -27,6 +27,8 @@ type catchUpCapacity struct {
 
 func (c catchUpCapacity) MayRun() bool { return c.background.MayRun() && c.catchUpRate.maySend() }
 
+func (c catchUpCapacity) HasLinkQueue() bool { return c.catchUpRate.hasRecentQueue() }
+
 func (c catchUpCapacity) GetBurstBytes() int { return c.catchUpRate.getBurstBytes() }
 
 func (c catchUpCapacity) Charge(byteCount, entryCount int) {

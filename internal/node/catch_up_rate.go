@@ -10,8 +10,11 @@ import (
 const (
 	// The rates are in bytes a second. The lowest is one chunk, and the highest exceeds what the CPU share allows.
 	minCatchUpRate, maxCatchUpRate = 128 << 10, 1 << 30
-	// The links are calm below a mean delay of calmDelay.
-	calmDelay = 5 * time.Millisecond
+	// The links are idle below a mean delay of idleDelay, and calm below calmDelay. Only on idle ones does a catch-up
+	// start at full speed: calm ones can be a tenth below their limit.
+	idleDelay, calmDelay = time.Millisecond, 5 * time.Millisecond
+	// queueMemory is the number of delay intervals for which a queue explains late commits.
+	queueMemory = 16
 	// The rate halves if the mean delay has grown by a half and by maxAddedDelay, or if the queue never empties.
 	maxAddedDelay = 10 * time.Millisecond
 	// The rate grows by these factors in a delayInterval: on calm links, on busy ones, and near the last one that was too high.
@@ -31,7 +34,8 @@ type catchUpRate struct {
 	debt, usedBytes atomic.Int64
 	// advance sets the remaining fields. rate is 0 for maxCatchUpRate.
 	rate, congestedRate float64
-	hasQueue            bool
+	// queueCountdown is queueMemory after an interval with a queue, and falls by 1 with each other.
+	queueCountdown int
 	// requestDelay is the smoothed mean delay of the intervals with little or no catch-up.
 	requestDelay               time.Duration
 	advancedAt, intervalEndsAt time.Duration
@@ -45,6 +49,8 @@ func (r *catchUpRate) getRate() float64 {
 }
 
 func (r *catchUpRate) maySend() bool { return r.debt.Load() <= 0 }
+
+func (r *catchUpRate) hasRecentQueue() bool { return r.queueCountdown > 0 }
 
 func (r *catchUpRate) getBurstBytes() int { return int(r.getRate() * catchUpBurstDuration.Seconds()) }
 
@@ -72,13 +78,13 @@ func (r *catchUpRate) adjustRate(leastDelay, meanDelay time.Duration) {
 		r.requestDelay += (meanDelay - r.requestDelay) / 8
 	}
 	switch {
-	case usedRate == 0 && isCalm:
+	case usedRate == 0 && meanDelay < idleDelay:
 		rate *= calmRateGrowth
 	case usedRate == 0:
 		rate /= 2
 	case hasQueue:
 		// The queue outlasts the interval that has caused it.
-		if !r.hasQueue {
+		if r.queueCountdown < queueMemory {
 			r.congestedRate = min(rate, usedRate)
 		}
 		rate = min(rate, usedRate) / 2
@@ -90,7 +96,10 @@ func (r *catchUpRate) adjustRate(leastDelay, meanDelay time.Duration) {
 	default:
 		rate *= busyRateGrowth
 	}
-	r.rate, r.hasQueue = min(max(rate, minCatchUpRate), maxCatchUpRate), hasQueue
+	r.rate, r.queueCountdown = min(max(rate, minCatchUpRate), maxCatchUpRate), max(r.queueCountdown-1, 0)
+	if hasQueue {
+		r.queueCountdown = queueMemory
+	}
 }
 
 // measureCommonDelays returns what the shortest and the mean round trip of the last interval had above the base,

@@ -68,6 +68,15 @@ func TestCatchUpStartsSlowlyOnBusyLinksAndSpeedsUpOnCalmOnes(t *testing.T) {
 	}
 }
 
+func TestCatchUpStartsSlowlyOnLinksThatAreCalmButNotIdle(t *testing.T) {
+	m := newLinkModel(1 << 20)
+	m.pathDelay += calmDelay - time.Microsecond
+	m.run(5*time.Second, false)
+	if _, maxBacklog := m.run(time.Second, true); maxBacklog > 100*time.Millisecond {
+		t.Errorf("a queue of up to %v in the first second, expected at most 100 ms", maxBacklog)
+	}
+}
+
 func TestLongerPathLimitsTheCatchUpOnlyForMinutes(t *testing.T) {
 	m := newLinkModel(maxCatchUpRate)
 	m.pathDelay += 100 * time.Millisecond

@@ -24,6 +24,8 @@ type Background interface {
 	MayRun() bool
 	// Charge counts the handling of byteCount bytes, of which the node applies entryCount entries, as such work.
 	Charge(byteCount, entryCount int)
+	// HasLinkQueue reports whether all links of the node have had a queue in the last seconds.
+	HasLinkQueue() bool
 	// GetBurstBytes returns the backlog that the node's links take at once.
 	GetBurstBytes() int
 	// GrantCredits returns the values of wire.AppendReply's window_bytes and backlog_bytes. Both are above 0.
@@ -77,7 +79,8 @@ func (c *Copy) isBackground(f *follower) bool {
 	if !f.isMember || f.sentIndex >= c.commitIndex || o.phase != PhaseServing {
 		return !f.isMember && !f.isLeaving
 	}
-	return c.config.Peers.Now()-o.committedAt < commitTimeout &&
+	// If a queue delays the commits, the whole backlog would only lengthen it.
+	return (c.config.Peers.Now()-o.committedAt < commitTimeout || c.config.Background.HasLinkQueue()) &&
 		c.HasQuorumAmong(func(member ids.Node) bool { return member != f.node && c.config.Peers.IsReachable(member) })
 }
 
