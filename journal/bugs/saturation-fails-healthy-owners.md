@@ -11,12 +11,12 @@ Trigger: The nodes' network queues are full, as at the highest rate of [48 machi
 
 ## Cause
 
-Heartbeats share a machine's one network queue with all other packets. The failed calls were not traced.
+Heartbeats share a machine's one network queue with all other packets, and TCP stalls for seconds once that drops many. The failed calls were not traced.
 
 ## Fix
 
-**Open.** Proposed: Change no owner for congestion that all nodes share.
+[Congestion that all nodes share](../congestion-and-owners.md) changes no owner. That has not run on 48 machines, and the failed calls are **open**.
 
 ## Test
 
-None, because it takes those machines. [The journal](../stragglers.md) has the runs.
+`TestStallsOfAllLinksChangeNoOwner` in the simulator, and `congestion_test.go` on the controller's model.

@@ -8,7 +8,7 @@ import (
 )
 
 // Congestion that all nodes share changes no owner: the successor would have it too, and the change adds to the load.
-// See journal/shared-congestion.md.
+// See journal/congestion-and-owners.md.
 
 // SharesCongestion reports whether the owner of epoch answers another member, and is amid congestion.
 func (h *View) SharesCongestion(epoch *wire.EpochInfo) bool {
