@@ -7,9 +7,10 @@ const (
 	// minUnacknowledgedCount is one more than the packets for which a receiver delays its acknowledgement, which
 	// lengthens the measured round trip without any queue.
 	minUnacknowledgedCount = 2
-	// The interval between writes rises to the queue delay less minWriteInterval. Below minWriteInterval it is 0.
-	minWriteInterval = time.Millisecond
-	maxWriteInterval = 100 * time.Millisecond
+	// The interval between writes rises to the queue delay divided by queueDelayDivisor. Below minWriteInterval it is 0.
+	queueDelayDivisor = 2
+	minWriteInterval  = time.Millisecond
+	maxWriteInterval  = 100 * time.Millisecond
 	// intervalDecayTime is the time constant with which the interval falls. An empty queue may only show that it suffices.
 	intervalDecayTime = 300 * time.Millisecond
 	// pathSampleInterval is the time between two measurements of a path without a queue.
@@ -68,7 +69,7 @@ func (p *Pacer) fillsPacket(wireBytes int) bool {
 func (p *Pacer) adjustInterval(path pathState, sampleAge time.Duration) {
 	interval := p.writeInterval - p.writeInterval*min(sampleAge, intervalDecayTime)/intervalDecayTime
 	if path.unacknowledgedCount >= minUnacknowledgedCount {
-		interval = max(interval, min(max(2*p.writeInterval, minWriteInterval), path.queueDelay-minWriteInterval, maxWriteInterval))
+		interval = max(interval, min(max(2*p.writeInterval, minWriteInterval), path.queueDelay/queueDelayDivisor, maxWriteInterval))
 	}
 	if p.writeInterval = interval; interval < minWriteInterval {
 		p.writeInterval = 0

@@ -33,7 +33,7 @@ func TestPacerBatchesOnlyWhilePacketsQueue(t *testing.T) {
 		"no queue":                {pathState{time.Millisecond, 50, testSegmentBytes}, time.Millisecond, frameCount, 20},
 		"delayed acknowledgement": {pathState{40 * time.Millisecond, 1, testSegmentBytes}, time.Millisecond, frameCount, 20},
 		"rare frames":             {pathState{time.Second, 5, testSegmentBytes}, maxWriteInterval, frameCount, 0},
-		"short queue":             {pathState{30 * time.Millisecond, 3, testSegmentBytes}, time.Millisecond / 2, 22, 22},
+		"short queue":             {pathState{58 * time.Millisecond, 3, testSegmentBytes}, time.Millisecond / 2, 22, 22},
 		"long queue":              {pathState{3 * time.Second, 30, testSegmentBytes}, time.Millisecond / 2, 11, 15},
 	} {
 		var pacer Pacer
@@ -54,7 +54,7 @@ func TestOneSampleAtMostDoublesTheIntervalAndOnlyTimeLowersIt(t *testing.T) {
 	for index, step := range []struct{ unacknowledgedCount, ageMilliseconds, expectedMilliseconds int }{
 		{1, 50, 0}, {2, 50, 1}, {2, 1, 2}, {2, 2, 4}, {2, 4, 8}, {2, 8, 16}, {2, 16, 30}, {2, 30, 30}, {1, 30, 27}, {0, 100, 18}, {0, 300, 0},
 	} {
-		pacer.adjustInterval(pathState{31 * time.Millisecond, step.unacknowledgedCount, 0}, time.Duration(step.ageMilliseconds)*time.Millisecond)
+		pacer.adjustInterval(pathState{60 * time.Millisecond, step.unacknowledgedCount, 0}, time.Duration(step.ageMilliseconds)*time.Millisecond)
 		if expected := time.Duration(step.expectedMilliseconds) * time.Millisecond; pacer.writeInterval != expected {
 			t.Fatalf("sample %d: interval %v, expected %v", index, pacer.writeInterval, expected)
 		}

@@ -11,7 +11,7 @@ import (
 const (
 	slowGroupFactor       = 3
 	toleratedResponseTime = 3 * time.Millisecond
-	maxSlowGroupHold      = 25 * time.Millisecond
+	maxSlowGroupHold      = 12 * time.Millisecond
 )
 
 // responseGroup lets the responses to the requests of one packet share a packet, although different peers confirm them
