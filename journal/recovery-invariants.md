@@ -40,6 +40,9 @@ The last needs no new field. A window already makes a client ping less, doubt no
 | And a faster link window, without doubling the turns after a prompt answer | 9 s | 1,219 | 667 | Over 12 s |
 | **And no turn for a newer call, half of the time instead of a quarter** | 9 s | **0**, and no failed renewal | 103 | 5 to 7 s |
 
+With TLS, a cut of 9 s and the limit for each lease, one lease ended, and 4,300 renewals were replaced by later ones. A compiler shared one of the nodes' cores in that run. We did not trace the loss, but
+a renewal that leaves with under 3 s left then had no second attempt. It now has one after half of that time.
+
 The first three rules arrived together, so they have no gains of their own here. The independent test measured earlier forms alone: a [random spread](recovery-invariants/random-spread.patch) over 2.5 s lost 1, 11 and 473 leases, and
 a [window on every confirmation's wait](recovery-invariants/mean-confirmation-window.patch) 136, 204 and 34. The first delays every return, and the second lets one slow peer limit all partitions.
 
@@ -69,5 +72,15 @@ In the simulator's `fleet-reconnect`, which lacks CPU time and not packets, ever
 - In the simulator, whose responses share no packets, three schedulers still had a read p99 of 1.6 to 5.8 s at 12 s after a cut of 9 s. Release 0.4.0 had either collapsed or fully recovered by then.
 - In a congestion, more renewals with a value end with `ErrTooManyRequests`, because a later one has replaced them.
 - A dead owner delays the turns of the others by up to 1 s.
+
+## What is left
+
+Near the CPU's limit, the rules gain little. In the simulator, 12,000 handles on three nodes at over 90% of their capacity lost 67 and 88 leases after a cut of 9 s, against 138 and 150 with 0.4.0. With 10,950 they lost 14 and 71, against 33 and 24.
+The resent renewal extends its lease only from its first attempt, so every lease needs two within 11 s, and those of a client with many at one owner wait behind a window of 1. Deferring resends by the measured queue gave 61 and 73.
+A handle could start a new renewal at the end of an isolation instead, which halves that need. That is untried.
+
+On real processes, 75,000 handles on three nodes that share one core lost none in a cut of 5 s, beside none with the earlier rules. But one unpaired run lost 70,817. Its nodes received half as many packets
+before the cut, so its cores were probably slower, but we did not show that. A traced run lost 13,852, beside 25 for the untraced earlier build; the trace had stalled its generator for seconds.
+If the nodes' queues exceed the resend time, the resends themselves add to them.
 
 The joins of a dial are not in the budget, only the dial: an isolated worker still sends about four a second. Clients without UDP [still lose leases](../docs/known-issues.md) at the simulator's lowest packet rate.

@@ -66,7 +66,11 @@ func TestCallWaitsForItsOwnersTurnForAtMostHalfOfItsTime(t *testing.T) {
 	})
 	h.answerAfter(time.Second, 0)
 	h.Advance(1200 * time.Millisecond)
-	expectEqual(t, "renewal count", len(h.GetSent(api.Operation_OPERATION_LEASE_RENEW)), workerKeyCount)
+	keys := map[string]bool{}
+	for _, sent := range h.GetSent(api.Operation_OPERATION_LEASE_RENEW) {
+		keys[string(sent.Key)] = true
+	}
+	expectEqual(t, "count of sent renewals", len(keys), workerKeyCount)
 }
 
 func TestStaleReadsAreSpreadOnlyWhileAnswersAreSlow(t *testing.T) {
@@ -174,4 +178,13 @@ func TestOutcomeOfAnEarlierAttemptEndsAResolution(t *testing.T) {
 	read := h.start(newGet("k"), 0)
 	h.resolveAll(first)
 	expectEqual(t, "end of a read of the key", read.isDone, true)
+}
+
+func TestRenewalWithLittleTimeLeftAfterAnOutageIsResentOnceMore(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.isolate(func() { h.start(newRenewal("k"), 6*time.Second) })
+	h.startUnansweredRenewals()
+	h.Advance(2500 * time.Millisecond)
+	expectEqual(t, "renewal count after the outage", len(h.GetSent(api.Operation_OPERATION_LEASE_RENEW)), 2)
 }
