@@ -122,7 +122,7 @@ func TestSharedCongestionPostponesOnlyTheLastHandoversToAReturnedNode(t *testing
 	n.waitForOwnedCount(10*time.Second, 8)
 }
 
-func TestSlowSurvivorOfAZoneKeepsItsPartitionsUntilTheZoneReturns(t *testing.T) {
+func TestSlowSurvivorOfAZoneKeepsItsPartitionsUntilTheZoneHasCaughtUp(t *testing.T) {
 	c := newZonedCluster(t)
 	for _, n := range c.listZone("z0") {
 		n.kill()
@@ -135,7 +135,26 @@ func TestSlowSurvivorOfAZoneKeepsItsPartitionsUntilTheZoneReturns(t *testing.T) 
 		t.Errorf("SlowNodeCount is %d, expected 1", count)
 	}
 	for _, n := range c.listZone("z0") {
-		n.start()
+		n.restartEmpty()
 	}
-	slow.waitForOwnedCount(5*time.Second, 0)
+	c.transferTime = 10 * time.Second
+	c.run(4 * time.Second)
+	if count := len(slow.listOwned()); count < 12 {
+		t.Errorf("the slow node owns %d partitions during the catch-up, expected a survivor's share of 12", count)
+	}
+	slow.waitForOwnedCount(10*time.Second, 0)
+}
+
+func TestIdleNodesMakeNoBusyNodeAnOutlier(t *testing.T) {
+	c := newMeasuredCluster(t)
+	for index, n := range c.nodes {
+		if index < 4 {
+			n.setSpeed(newMeanDelay(1, 2), 0)
+		} else {
+			n.setSpeed(newMeanDelay(20, 20), 2000)
+		}
+	}
+	c.run(2 * time.Second)
+	c.nodes[4].setSpeed(newMeanDelay(50, 50), 1800)
+	c.expectNoEpochChange(10 * time.Second)
 }

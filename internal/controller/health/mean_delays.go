@@ -71,8 +71,10 @@ func (h *View) HasExcessMeanDelay(n *state.Node) bool {
 // A delay that all nodes have therefore makes none an outlier, although their reports differ in age.
 func (h *View) findUsualMeanDelay() time.Duration {
 	var delays []time.Duration
+	meanRate := h.getMeanRequestRate()
 	for _, n := range h.Nodes {
-		if h.isReference(n) {
+		// A node with little load, as after its zone's return, would make every busy one an outlier.
+		if h.isReference(n) && 2*h.getRequestRate(n) >= meanRate {
 			delays = append(delays, h.getHighestMeanDelay(n))
 		}
 	}

@@ -171,10 +171,12 @@ func (r *reconciler) mayHandOver(p *state.Partition, owner *state.Node, defect o
 	}
 }
 
-// lacksZone reports whether p lacks a member whose zone is down.
+// lacksZone reports whether a replica of p is missing or behind, and its zone owns little, as while it is down or returning.
 func (r *reconciler) lacksZone(p *state.Partition) bool {
-	member := r.FindNode(r.GetProgress(p).MissingMember)
-	return member != nil && member.Info.Zone != "" && r.health.IsZoneDown(member.Info.Zone)
+	report, ownerZone := r.health.FindServingReport(p), r.GetNode(p.Info.Active.Owner).Info.Zone
+	return report != nil && slices.ContainsFunc(r.health.ListReplicas(p), func(n *state.Node) bool {
+		return n.Info.Zone != "" && n.Info.Zone != ownerZone && !r.health.IsInSync(p, report, n) && r.isReturning(n.Info.Zone)
+	})
 }
 
 // trackMissingMember keeps the time since which the owner of p has lacked one member.
