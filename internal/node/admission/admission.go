@@ -150,7 +150,7 @@ func (c *Controller[Source]) checkQueues(source Source, request *api.Request, pa
 		// One partition without a quorum must not fill the queues that all share.
 		return ticket, ReasonPartitionQueue
 	case (isContended || partition.Budget.throttle.roundBytes != 0) && request.IsWrite():
-		return partition.Budget.admitWrite(ticket, request.SizeVT(), isRenewal, partition.IsRenewalDeferrable, isContended)
+		return partition.Budget.admitWrite(ticket, request, isRenewal, partition.IsRenewalDeferrable, isContended)
 	}
 	return ticket, ReasonNone
 }

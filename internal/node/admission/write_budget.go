@@ -14,8 +14,10 @@ const (
 	// Rejections would only add packets, until the next renewals of the same leases arrive.
 	maxRenewalCommitDelay = api.DefaultTTL / 4
 	lightConnectionBytes  = 16 << 10
-	minWindowBytes        = 64 << 10
-	maxWindowBytes        = math.MaxInt32
+	// maxAcquisitionCommitDelay does that for a new client's acquisitions, and leaves the rest of the delay to renewals.
+	maxAcquisitionCommitDelay = maxRenewalCommitDelay / 2
+	minWindowBytes            = 64 << 10
+	maxWindowBytes            = math.MaxInt32
 )
 
 // WriteBudget bounds a partition's uncommitted entries by what its members' disks commit within maxCommitDelay,
@@ -38,12 +40,13 @@ func (w *WriteBudget) isContended(uncommittedBytes int) bool {
 	return w.limitBytes != 0 && uncommittedBytes >= w.limitBytes/2
 }
 
-// admitWrite returns ticket with the rank of a write of byteCount, or the reason to reject it.
-func (w *WriteBudget) admitWrite(ticket Ticket, byteCount int, isRenewal, isDeferrable, isContended bool) (Ticket, Reason) {
-	account := ticket.account
+// admitWrite returns ticket with the rank of request, or the reason to reject it.
+func (w *WriteBudget) admitWrite(ticket Ticket, request *api.Request, isRenewal, isDeferrable, isContended bool) (Ticket, Reason) {
+	account, byteCount := ticket.account, request.SizeVT()
 	if isContended {
 		ticket.rank = rankWrite(account.getIdentityUsage().getByteCount()+byteCount, account.getByteCount()+byteCount, isRenewal)
-		isExempt := isRenewal && account.getByteCount()+byteCount < lightConnectionBytes && w.delay < maxRenewalCommitDelay
+		mayWait := isRenewal && w.delay < maxRenewalCommitDelay || isFirstAcquisition(request) && w.delay < maxAcquisitionCommitDelay
+		isExempt := mayWait && account.getByteCount()+byteCount < lightConnectionBytes
 		if !isExempt && w.admitted.countCompeting(ticket.rank) >= w.limitBytes {
 			return ticket, ReasonCommitDelay
 		}

@@ -32,3 +32,31 @@ func TestOnlyTheGrantsOfNewClientsReserveNoSlot(t *testing.T) {
 		}
 	}
 }
+
+func TestAcquisitionsOfNewClientsWaitForCommitsUpToALimit(t *testing.T) {
+	const valueBytes, requestCount, windowCount = 1 << 10, 1000, 64
+	for _, test := range []struct {
+		delay                      time.Duration
+		sequence                   uint64
+		sourceCount, expectedCount int
+	}{
+		{time.Second, 1, requestCount, requestCount},
+		{maxAcquisitionCommitDelay, 1, requestCount, windowCount},
+		{time.Second, maxNewClientSequence + 1, requestCount, windowCount},
+		{time.Second, 1, 1, windowCount},
+	} {
+		c := NewLedger[int](Limits{MaxPendingCount: 1 << 20, MaxPendingBytes: 1 << 30}).NewController()
+		partition, admittedCount := Partition{Budget: &WriteBudget{}, UncommittedBytes: minWindowBytes}, 0
+		partition.Budget.adjust(0, test.delay, minWindowBytes)
+		for index := range requestCount {
+			request := &api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Sequence: test.sequence, Value: make([]byte, valueBytes)}
+			if ticket, reason := c.Admit(index%test.sourceCount, request, &partition); reason == ReasonNone {
+				c.Charge(ticket, partition.Budget, 0, valueBytes, 1)
+				admittedCount++
+			}
+		}
+		if admittedCount != test.expectedCount {
+			t.Errorf("%+v: %d acquisitions were admitted", test, admittedCount)
+		}
+	}
+}
