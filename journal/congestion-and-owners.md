@@ -15,7 +15,7 @@ A node reports the peers with which only datagrams have passed lately, and keeps
 | No failover while a peer answers datagrams | Not built. An owner whose links [drop large packets](bugs/large-packet-loss-prevents-failover.md) answers them too. |
 | Most nodes report a stalled link | Not built. All peers of that owner do. |
 | The two replicas' link has stalled | Not built. One link is a small sample, and a zone's loss leaves none. |
-| The other links have a third of the owner's delay, or have stalled | Built first. The first 33 s had no change. Then the stalls concentrated on the two busiest nodes, while the others had queues of 100 to 200 ms, which links without zones do not report: 7 failovers. |
+| The other links have a third of the owner's delay, or have stalled | [Built first](congestion-and-owners/relative-delay.patch). The first 33 s had no change. Then the stalls concentrated on the two busiest nodes, while the others had queues of 100 to 200 ms, which links without zones do not report: 7 failovers. |
 | **The other links have stalled, or both their ends are saturated** | Kept. A threshold of 40 ms would hold every handover of a cluster whose normal delay is that. |
 
 The holds of a failover and of a new epoch are bounded, because those partitions serve nothing meanwhile. Balancing toward a node that owns little is not held: its absence can be the cause.
