@@ -49,6 +49,18 @@ func TestSlowPeerOrLongerPathLeavesNoWindow(t *testing.T) {
 	}
 }
 
+func TestConstantDelayEndsTheWindowBeforeABacklogForms(t *testing.T) {
+	ledger := NewLedger[int](Limits{})
+	confirmFor := newConfirmations(ledger)
+	confirmFor(time.Second, time.Millisecond)
+	if confirmFor(2*time.Second, 200*time.Millisecond, 210*time.Millisecond); ledger.IsLimited() {
+		t.Error("the node is limited 2 s after its path has become longer")
+	}
+	if confirmFor(time.Second, 200*time.Millisecond, 400*time.Millisecond); !ledger.IsLimited() {
+		t.Error("the node is not limited after 1 s of a varying delay")
+	}
+}
+
 func TestResolveHasTheRoomOfARenewal(t *testing.T) {
 	controller := NewLedger[int](Limits{MaxPendingCount: 1000, MaxPendingBytes: 1 << 30}).NewController()
 	controller.PendingCount = 900

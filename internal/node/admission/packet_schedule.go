@@ -45,6 +45,7 @@ type packetSchedule[Source comparable] struct {
 	roundTripCount int
 	// linkDelay is the last interval's mean network delay until linkQueueExpiry, and otherwise 0.
 	linkDelay, linkQueueExpiry time.Duration
+	constantDelay              constantDelay
 	// The rates are in batches a second. rateLimit is 0 while there is none.
 	rate, peakRate, rateLimit float64
 	// The reservations of batches end at reservedUntil, and those of new clients at newClientsUntil.
@@ -71,7 +72,8 @@ func (p *packetSchedule[Source]) ObserveRoundTrip(now, roundTrip, queueDelay tim
 	if networkDelay >= minLinkQueueDelay {
 		p.linkQueueExpiry = now + linkQueueDuration
 	}
-	if p.linkDelay = 0; now < p.linkQueueExpiry {
+	isConstant := p.constantDelay.observeInterval(networkDelay, networkDelay+meanRoundTrip-p.minRoundTrip)
+	if p.linkDelay = 0; now < p.linkQueueExpiry && !isConstant {
 		p.linkDelay = max(meanRoundTrip-p.baseRoundTrip-queueDelay, 0)
 	}
 	p.recentDelay += (min(networkDelay, targetNetworkDelay) - p.recentDelay) / 16
