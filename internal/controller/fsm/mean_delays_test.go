@@ -110,6 +110,15 @@ func TestExplainedMeanDelayMovesNothing(t *testing.T) {
 	}
 }
 
+func TestMeanDelayAmidStalledLinksMarksNoNode(t *testing.T) {
+	c := newMeasuredCluster(t)
+	c.congestLinks(c.nodes...)
+	c.run(time.Second)
+	c.nodes[0].setSpeed(newMeanDelay(5, 6), 2000)
+	c.expectNoEpochChange(time.Minute)
+	c.expectSlowNodeCount(0)
+}
+
 func TestDelayThatAllNodesHaveRestartsNoProbation(t *testing.T) {
 	c := newLoadedCluster(t)
 	n := c.nodes[0]

@@ -96,7 +96,7 @@ func (h *View) listMeanDelayOutliers() (outliers []*state.Node) {
 		case health.IsSlow || !h.HasRecentReport(n):
 			maxCount--
 		case h.exceedsUsualMeanDelay(h.GetLowestMeanDelay(n), meanDelayRatio) && meanRate >= h.policy.BusyRequestRate/minRateDivisor &&
-			!h.hasUnprovenLoad(n, meanRate) && !slices.ContainsFunc(n.Partitions, h.isBeingCopied):
+			!h.hasUnprovenLoad(n, meanRate) && !slices.ContainsFunc(n.Partitions, h.isBeingCopied) && !h.isAmidCongestion(n):
 			outliers = append(outliers, n)
 		case health.LimitedAt != 0 && h.clock.Now() < health.LimitedAt+probationFactor*h.policy.BalanceDelay:
 			maxCount -= 0.5 // The others carry up to half of its load.
