@@ -38,6 +38,8 @@ The runs with 48 nodes have 40% of the reads. The last one predates the halving 
 
 ## Not done
 
+[Short bursts of steal time](bursts-of-steal-time.md) have a rule of their own.
+
 - **A slow node still gets all its partitions back** within 20 s of its probation. On those machines most marks were the first of their node, so a longer memory would have saved few.
 
 ## Failovers of saturated owners
