@@ -11,6 +11,7 @@ func listNamespaceMutants() []mutant {
 		).withScenario("namespaces"),
 		newMutant("namespace-sweep-removes-watched-change",
 			substitution{"node/kv/mvcc", "change == nil || change.ModRevision > n.head.CompactRevision", "change == nil"},
+			substitution{"node/kv/mvcc", "change.ModRevision > lastRevision", "lastRevision < 0"},
 		).withScenario("namespaces"),
 	}
 }
