@@ -10,6 +10,9 @@ import (
 	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
 )
 
+// timeoutCheckInterval bounds the time for which an attempt keeps the timeout of a backlog that has ended.
+const timeoutCheckInterval = time.Second
+
 // setCallTimer makes HandleTimer run at wakeAt, or at the call's deadline if that is earlier.
 func (e *Engine) setCallTimer(call *Call, wakeAt time.Duration) {
 	wakeAt = min(wakeAt, call.deadline)
@@ -74,7 +77,7 @@ func (e *Engine) markOverdue(call *Call) {
 		timeout = min(timeout, pool.GetMaxRenewalDeferral(call.getCallerDeadline()-call.dueAt))
 	}
 	if overdueAt := min(call.dueAt+timeout, call.getResendDeadline()); e.scheduler.Now() < overdueAt {
-		e.setCallTimer(call, overdueAt)
+		e.setCallTimer(call, min(overdueAt, e.scheduler.Now()+timeoutCheckInterval))
 		return
 	}
 	call.flow.HandleTimeout(e.scheduler.Now() - call.dueAt)
