@@ -53,13 +53,19 @@ That network also starved TCP, so the size of this harm is an artefact.
 
 ## Results
 
-Each run lasts 60 s, from the first burst on, and its p99 includes the time until the handover. The calm read p99 of the new code was 6.5 ms.
+Release 0.4.0 and the new code alternated. A run with bursts lasts 60 s from the first one, so its p99 includes the time until the handover. The calm runs lasted 15 to 30 s.
+The new code also has the other changes of its time. Steal time was under 0.5%, except for 2% in the first calm run of 0.4.0. No call failed, and no answer was wrong.
 
-| Bursts | Read p99 of 0.4.0, ms | Now |
-|---|---|---|
-| 10 ms | 40 | 12 |
-| 50 ms | 14 | 8.1 |
-| 200 ms | 6.8 | 10 |
+| Bursts | Read p99 of 0.4.0, ms | Now | Over the calm one | Renewal p99 of 0.4.0 | Now |
+|---|---|---|---|---|---|
+| None | 10.5, 5.8 | 6.5, 6.1 | | 9.7, 5.8 | 6.6, 6.0 |
+| 10 ms | 40, 46, 28 | 12.3, 7.8, 7.7 | 1.2 to 2.0 | 37, 37, 30 | 8.5, 7.3, 8.3 |
+| 50 ms | 14.2, 7.4 | 8.1, 7.7 | 1.2 to 1.3 | 6.6, 6.5 | 6.9, 6.7 |
+| 200 ms | 6.8, 9.1 | 10.3, 9.2 | 1.5 to 1.6 | 6.3, 8.0 | 8.3, 7.2 |
+| None, at 500,000 ops/s | 21 | 13 | | 32 | 12 |
+
+The gain is that of the short bursts. The older rules already saw the long ones. Four earlier runs, with 11 to 21% of real steal time on the whole guest, had read p99s of 266 and 54 ms without the rule, and 71 and 110 with it,
+for bursts of 10 and 50 ms. They show only that no other node was relieved. The nodes' CPU time for each operation was 33.6 against 31.3 µs in the second calm pair, and 19.0 against 18.7 at 500,000; we did not isolate that.
 
 With 4,000 packets a second for each node, and bursts of 30 ms that also stop the node's link. Each pair ran side by side for 22 to 25 s, with the rule turned off and on.
 
