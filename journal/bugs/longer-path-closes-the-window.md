@@ -18,7 +18,7 @@ A delay above the target that varies by under an eighth for five intervals sets 
 The longest wait was then 2.8 to 3.2 s in ten runs of that phase, against 10.7 to 19 s in six without the fix. The reconnection under a packet limit lost no lease with or without it.
 
 Single requests to the gateways wait for 5 to 12 s in that phase, and for 2 to 6 s while the window holds the other clients back. They also exceeded 10 s before the window existed, in one run of three.
-Adopting the constant delay as the base after ten intervals did not help them: 3 to 15 s. That wait is not traced, and keeps the scenario an expected failure.
+Adopting the constant delay as the base after ten intervals did not help them: 3 to 15 s. That wait keeps the scenario an expected failure. It is not traced. We suspect the scenario's timeout of 1 s for each attempt, since one exchange through a gateway then takes 400 to 600 ms.
 
 ## Test
 
