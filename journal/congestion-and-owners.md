@@ -20,10 +20,13 @@ A node reports the peers with which only datagrams have passed lately, and keeps
 
 The holds of a failover and of a new epoch are bounded, because those partitions serve nothing meanwhile. Balancing toward a node that owns little is not held: its absence can be the cause.
 
+**At first a stall counted for 10 s, and held a failover for as long.** `verify --scenario one-way-cut` then missed its limit of 10 s. On three nodes one link is the whole sample, and it had stalled in the previous cut.
+A stall now counts for 3 s, which is the length of the owner's own, and holds a failover for 4 s.
+
 **No rule was deleted.** The 2 s for a saturated owner that still reports also cover one whose peers are calm, and a network that blocks UDP. Load balancing's check for saturation also covers a lack of CPU time without any delay.
 
 ## Costs
 
-- An owner that drops large packets in a cluster whose other links are congested is replaced after 13 s, and not 3.
+- An owner that drops large packets in a cluster whose other links are congested is replaced after 7 s, and not 3.
 - A node sends an unreachable peer 20 datagrams a second, until that has been silent for 3 s.
 - Nodes of release 0.4.0 report no stalls, so only their delays count.

@@ -37,7 +37,7 @@ The last partition served after 0.7 to 1.0 s in five runs, before and after the 
 
 **So 3.6 s did not reproduce, and the failover is no faster than before.** After the first 0.5 s it has no fixed timer, and eight hops in a row.
 It takes long only where the links drop packets: at 2,200 packets a second, which did not carry the load even before the fault, and still with the starved TCP, half were activated after about 1 s, and the last after 20 s or more, with 34 and 55 superseded epochs.
-[Shared congestion](congestion-and-owners.md) now supersedes none for 30 s, and fewer packets for each operation keep the links from that state.
+[Shared congestion](congestion-and-owners.md) now delays that, and fewer packets for each operation keep the links from that state.
 
 Nodes now also stay connected to the controller's followers. On the separate machines the new leader had to dial some nodes. That saves at most the 0.04 to 0.34 s above, and **was not measured:** in this set-up the links of the bootstrap were still open.
 Shorter or linear retransmission timeouts for the members' connections were not tried.

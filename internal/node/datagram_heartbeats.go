@@ -17,7 +17,8 @@ const (
 	// stalledLinkTimeout ends the reachability of a peer that answers only datagrams. The link is redialed before then.
 	stalledLinkTimeout = 3 * time.Second
 	// congestionMemory is the time for which reports list a link that has stalled for reachabilityTimeout.
-	congestionMemory = 10 * time.Second
+	// It covers the stalls during the one that makes a peer unreachable, and no earlier fault.
+	congestionMemory = stalledLinkTimeout
 	// Each link also carries a datagram every probeInterval, whose sequence shows packet loss.
 	// While the node has a recent loss on any link, it sends one every lossProbeInterval, and asks for an echo.
 	// A link with a queue is left out, because more packets would sustain its loss.

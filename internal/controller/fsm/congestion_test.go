@@ -27,12 +27,12 @@ func (c *modelCluster) cutFromOthers(nodes ...*modelNode) {
 	}
 }
 
-func TestSharedCongestionFailsOverNoOwnerThatAnswersDatagrams(t *testing.T) {
+func TestSharedCongestionDelaysTheFailoverOfAnOwnerThatAnswersDatagramsByFourSeconds(t *testing.T) {
 	c := newZonedCluster(t)
 	c.congestLinks(c.nodes...)
 	c.cutFromOthers(c.nodes[0])
-	c.expectNoEpochChange(10 * time.Second)
-	c.nodes[0].waitForOwnedCount(2*time.Second, 0)
+	c.expectNoEpochChange(4 * time.Second)
+	c.nodes[0].waitForOwnedCount(reachabilityTimeout+tickInterval, 0)
 }
 
 func TestStallsOfOneNodeOrZoneAreNoSharedCongestion(t *testing.T) {

@@ -108,8 +108,10 @@ func (r *reconciler) reconcileTarget(p *state.Partition) {
 		change.AbortReason = fault
 	}
 	holdEnd := noHold
-	if mayBeCongestion {
-		holdEnd = r.GetProgress(p).epochProgress.changedAt + r.policy.PlanTimeout
+	if changedAt := r.GetProgress(p).epochProgress.changedAt; mayBeSlow {
+		holdEnd = changedAt + r.policy.PlanTimeout
+	} else if mayBeCongestion {
+		holdEnd = changedAt + failoverHoldFactor*r.policy.SilenceTimeout
 	}
 	if !r.tryBegin(p, change, holdEnd) {
 		return

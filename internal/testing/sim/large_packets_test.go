@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
 )
 
 func TestOwnerWhoseLinksDropLargePacketsIsReplaced(t *testing.T) {
@@ -29,5 +30,26 @@ func TestOwnerWhoseLinksDropLargePacketsIsReplaced(t *testing.T) {
 			s.runFor(20 * time.Second)
 			s.require(s.getOwner(s.getTarget()) != owner, "%s owns the partition, expected another node", owner.name)
 		}
+	})
+}
+
+func TestEarlierStallOfTheReplicasLinkDelaysNoFailover(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		s.config.nodeCount, s.config.usesDatagrams = 3, false
+		s.startCluster()
+		owner, first, second := s.getTargetMembers()
+		// A stalled stream drops its messages, and datagrams pass.
+		setStalled := func(a, b *machine, isStalled bool) {
+			a.getLink(&b.endpoint).streams[host.ChannelMain].isStalled = isStalled
+			b.getLink(&a.endpoint).streams[host.ChannelMain].isStalled = isStalled
+		}
+		setStalled(first, second, true)
+		s.runFor(2 * time.Second)
+		setStalled(first, second, false)
+		setStalled(owner, first, true)
+		setStalled(owner, second, true)
+		s.waitUntil(4500*time.Millisecond, "a failover", func() bool { return s.getOwner(s.getTarget()) != owner })
+		setStalled(owner, first, false)
+		setStalled(owner, second, false)
 	})
 }
