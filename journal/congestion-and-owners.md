@@ -25,6 +25,12 @@ A stall now counts for 3 s, which is the length of the owner's own, and holds a 
 
 **No rule was deleted.** The 2 s for a saturated owner that still reports also cover one whose peers are calm, and a network that blocks UDP. Load balancing's check for saturation also covers a lack of CPU time without any delay.
 
+## Results
+
+In the simulator, 30% loss on all links for 20 s began 11 and 8 epochs without the check, and none with it.
+The cut on real processes, with the earlier clients, then had no failover, no superseded epoch and no slow node in one run. But it also lost no lease, because the nodes' windows and fuller packets had arrived meanwhile.
+So the kept rule has not met that overload on real processes.
+
 ## Costs
 
 - An owner that drops large packets in a cluster whose other links are congested is replaced after 7 s, and not 3.

@@ -57,8 +57,9 @@ They reproduced at the same second as at full size.
 | Before, with fewer packets for each read and the relief by mean delay | 7,003 | 218,454 | 10,754 | 1.6 s | 0 |
 | The same two changes | **0** | 112,849 | 7,105 | 0.16 s | 0 |
 | And a slow start unless the links are idle, and no release of the backlog beside a queue | **0** | 51,086 | 2,979 | 0.17 s | 10 |
+| **And no relief or handover for speed until the zone has caught up** | **0** | **0** | **0** | 0.16 s | 78 |
 
-The changes in one row were not measured apart. Fewer packets made the return worse at first: the links had almost no queue, so the catch-up started at full speed.
+The changes in one row were not measured apart, and the last row also has shorter holds of links and responses. Fewer packets made the return worse at first: the links had almost no queue, so the catch-up started at full speed.
 
 **The first rate [followed only the shortest round trip](zone-at-a-packet-limit/rate-by-shortest-round-trip.patch),** and did not prevent the mark. A link at 95% of its limit still empties several times a second.
 The rate now also follows the mean, against its value before the catch-up. In a model of one link, doubling the rate up to the limit queued 320 ms, and growth by an eighth near it 200 ms, so it grows by a sixteenth there.
@@ -74,7 +75,7 @@ A snapshot's newest chunk was also repeated four times a second while the first 
 
 ## What stands in the way
 
-A returning copy always gets 5/4 of its partition's writes, in all partitions at once. By our count that is a tenth of a survivor's packets at this MTU, and a survivor has less to spare. No owner can move until a copy has caught up.
+A returning copy always gets 5/4 of its partition's writes, in all partitions at once. By our count that is a tenth of a survivor's packets at this MTU, and a survivor can have less to spare. One good run does not show that the return is safe then. No owner can move until a copy has caught up.
 The remedy is probably to catch up one partition at a time and to hand it over, so that each frees packets for the next. The others would fall further behind meanwhile, and could need snapshots. That was not built.
 At an MTU of 9,000 the same bytes take a sixth of the packets, which was not measured.
 
