@@ -63,7 +63,7 @@ Single runs, with TLS, the CPU limit and a cut of 9 s, which leaves the oldest l
 
 - A call waits for its owner's turn for a quarter of its remaining time, not half. Python's relayed renewal passes two queues.
 - Python's bucket of retries has 10 tokens, as its budget for each partition had. In both clients, a successful retry admits three more of its partition, unless the client is congested.
-- Python resends only renewals by their deadline, because TCP loses no request. Java does so for every request in a packet.
+- Python resends only renewals by their deadline, and never within 3 s, because TCP loses no request. Java does so for every request in a packet.
 
 ## Costs
 

@@ -1,4 +1,4 @@
-"""The limit on all requests other than the first attempts of calls. See "Failures" in docs/internals/protocol.md."""
+"""The limit on all requests other than the first attempts of calls. See "The budget" in docs/internals/protocol.md."""
 
 import enum
 import heapq

@@ -7,7 +7,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 
-/** Bounds all requests other than the first attempts of calls, as "Failures" in docs/internals/protocol.md describes. */
+/** Bounds all requests other than the first attempts of calls, as "The budget" in docs/internals/protocol.md describes. */
 final class Budget {
     private static final double QUERY_TOKEN_COUNT = 16;
     private static final long QUERY_INTERVAL = 250 * Clock.MILLISECOND;

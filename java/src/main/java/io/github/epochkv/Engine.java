@@ -475,8 +475,11 @@ final class Engine implements Pool.Listener {
 
     /** Reports whether call is resent now, whatever its node reports. A renewal then needs no budget. */
     private boolean isResendDue(Call call) {
-        long timeout = Math.max(MIN_RESEND_DELAY, Math.min(call.deadline - call.dueAt, Isolation.MAX_REMAINING_TIME) / 3);
-        return loop.now - call.dueAt >= timeout;
+        long remainingTime = Math.min(call.deadline - call.dueAt, Isolation.MAX_REMAINING_TIME);
+        // A renewal that has waited long already needs a further attempt within the little time that it has left.
+        boolean isLate = call.request.hasPriority && call.dueAt - call.startedAt >= MIN_RESEND_DELAY;
+        long minDelay = isLate ? Math.min(MIN_RESEND_DELAY, Math.max(remainingTime / 2, Clock.SECOND)) : MIN_RESEND_DELAY;
+        return loop.now - call.dueAt >= Math.max(minDelay, remainingTime / 3);
     }
 
     private void checkBackoff(Call call) {
