@@ -52,6 +52,25 @@ Single runs, with TLS, the CPU limit and a cut of 9 s, which leaves the oldest l
 | Turns, budget, resends by the deadline, new request IDs | 126, while a compiler shared the nodes' core |
 | With the last row of the table above | 0 |
 
+## The result
+
+Every run with the final turns and budget is below. All have TLS, except two of 0.4.0 that are marked. The servers of those two were older, and sent no windows for a full link.
+
+| Client | Limit, cut | Lost by 0.4.0 | Lost now | Least remaining time now, s |
+|---|---|---|---|---|
+| Python | Packets, 5 s; watched for 50 s afterwards | 5,708 (no TLS) | 0 | 7.1 |
+| Python | Packets, 9 s | 1,480 | 0; 0 | 1.4; 3.3 |
+| Python | CPU, 9 s | 2,027 with a cut of 5 s and the older servers | 0 | 1.6 |
+| Java | Packets, 5 s; watched for 50 s afterwards | 4,156 (no TLS) | 0 | 5.6 |
+| Java | Packets, 9 s | 5,810 | 0; 0 | 1.7; 4.2 |
+| Java | CPU, 9 s | 1,079 | 0 | 2.3 |
+| Java | UDP is blocked from then on; no reads | Not run | 0 | 6.1 |
+
+In the 5 s after a cut, Python sends 1.7 to 2.1 times its calm requests, against 2.8 to 4.8 before, and Java 1.9 to 2.4 times, against 3.3 to 11.6. Most are the overdue renewals themselves.
+
+These are one or two runs for each row, and a cut of 9 s leaves little margin. We did not repeat the [full scenario](full-scenarios.md#python-and-java-holders), whose holders lacked CPU time.
+Three alternating runs of `python/benchmark.py` were too noisy to show a cost: 17.9, 28.7 and 18.3 µs for each operation before, and 23.9, 20.8 and 26.8 after.
+
 ## What we had wrong, or rejected
 
 - **"TLS resumption will make Python's return cheap."** It [saves a node about a third](tickets.md) of a handshake. Not dialing saved three quarters, so we did not build it.
