@@ -29,7 +29,19 @@ The counts are to and from the nodes. The 12 nodes shared one core, so all colum
 | Responses in packets | 24.1 | 14.2 | 13.4 | 8.7 |
 | **All** | **50.4, 48.1** | **38.6, 35.6** | **34.7, 33.1** | **23.4, 22.4** |
 
-The nodes' CPU time could not be told from their idle loops on that core. [An earlier profile](joined-connections.md#the-cost-of-a-new-worker) has 0.8 ms for the handshake, of 3 ms for a worker.
+The nodes' CPU time for each worker, in ms, is from `perf` with 300 workers; three alternating runs before and after all changes, between which other work changed the nodes too.
+Replication is missing: it could not be told from the event loops, which filled the rest of the core.
+
+| Kind | Before | After | Least |
+|---|---|---|---|
+| TLS handshake | 0.68 to 0.94 | 0.62 to 0.87 | [About 0.5](joined-connections.md#the-cost-of-a-new-worker), without the post-quantum exchange and with cached chains |
+| The rest of the connection | 0.16 to 0.23 | 0.15 to 0.24 | Not estimated |
+| Joins | 0.12 to 0.24 | 0.25 to 0.34 | 0.05, at 6 µs each |
+| Routes | 0.05 | 0.03 to 0.04 | Half, with one lookup |
+| Evaluating requests | 0.21 to 0.30 | 0.19 to 0.29 | Not estimated |
+| Reading and sending packets | 0.72 to 0.91 | 0.55 to 0.70 | Four fifths, by the packets above |
+
+So the CPU time has hardly changed. Listing 43 versions in each accept costs about half of what the probes' packets did.
 
 ## The changes
 
@@ -41,6 +53,7 @@ The nodes' CPU time could not be told from their idle loops on that core. [An ea
 | The write window measures `NOT_FOUND` too, and holds reads while none has an outcome | See below | Small: drops in the first seconds from 907 and 769 to 185 and 98. With only the first rule 832, with only the second 347 |
 | A new client's granted lease reserves no slot | See below | Small: the reads' backlog from 6.6 and 8.0 s to 3.5 and 3.7 s |
 | A new client's acquisitions wait for a slow commit, as renewals do | Owners rejected 0.6 attempts for each acquisition with 6 partitions, and 0.8 on twelve machines | Small with 6 partitions: the reads' backlog from 4.2 and 3.8 s to 3.8 and 3.5 s, which is within the noise |
+| A delayed attempt's timeout is checked each second | A dropped read kept the backlog's timeout of 8 s after that had ended. On twelve machines, reads came in a burst from second 10 to 12. | In a unit test, its repetition follows the first prompt answer after 3.1 s instead of 7. Not measured alone on processes |
 
 **The readers were the largest row.** With the probes gone, the backlog was nearly as long. A trace showed 37,000 packets of calls in the first two seconds, of the 72,000 that the links carry, and most had one read.
 The [write window](packet-rate.md) took its queue delay only from successful reads. In a cold start most keys are absent, and once the queue overflows, replication stalls and nothing is answered.
@@ -65,7 +78,7 @@ No rule of the owner has changed. A seen version must be one that the partition 
 | Rights | Every client may probe without a key, and only the ticket's holder can decrypt the accept |
 | Release 0.4.0 | Its nodes list nothing, and its clients ignore the field. We ran both pairs. |
 
-The simulator's clients take the same path, so its histories cover the first four rows by chance. No model was changed or checked again.
+The simulator's clients take the same path, and 800 seeds of `random-datagrams` passed with 738 probes answered that way. No model was changed or checked again.
 
 ## Results
 
@@ -75,6 +88,7 @@ Alternating runs, from before the first five changes to after them. The backlog 
 |---|---|---|---|---|
 | Small, before | 7.3, 8.9, 7.3 | 9.5, 7.7, 10.0 | 231, 20, 1,154 | 0 |
 | Small, after | 6.8, 6.0, 6.0 | 4.3, 4.5, 3.7 | 16, 0, 0 | 0 |
+| Small, with all seven, afterwards | 6.0, 5.5, 5.8 | 3.6, 3.8, 4.1 | 1, 0, 0 | 0 |
 | Wide, before | 9.4 | 9.2 | 172 | 0 |
 | Wide, after | 6.6 | 4.6 | 5 | 0 |
 
