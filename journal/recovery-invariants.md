@@ -24,10 +24,11 @@ The last needs no new field. A window already makes a client ping less, doubt no
 ## What safety needs before a renewal
 
 - **An unknown write must not overwrite a later one.** A renewal without a value sets only a deadline, and a late put, acquisition or renewal can only extend that. So it waits only for an unknown write that can end a lease.
-  Writes with idempotency keys [already had that rule](conflicting-writes.md).
+  Writes with idempotency keys [already had that rule](conflicting-writes.md). It was [too wide](bugs/unknown-write-follows-later-renewal.md), and now covers only a handle's automatic renewals.
 - **A renewal with a value must wait for the `RESOLVE` of an earlier one,** also with the same token: the earlier value could otherwise land last. `is_ordered` would have to be on the earlier write, at a cost to every renewal.
   So the `RESOLVE` is made cheap instead. Owners admit it like a renewal, the client resends it like one, and any attempt's outcome ends it.
 - **No probe is needed for safety.** An old `seen_version` can only turn a retry into `OUTCOME_EXPIRED`. A renewal uses one that lasts until its deadline, or for a failover's 10 s. A handle with the default TTL always has one.
+  That overlooked `Resolve`, for which an explicit renewal [needs a newer one](bugs/renewal-outcome-expires-early.md).
 
 ## Each step
 

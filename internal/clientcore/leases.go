@@ -27,4 +27,4 @@ func (c *Core) Acquire(options LeaseOptions, onDone func(*Lease, Result)) *Acqui
 func GetLeaseValidity(ttl time.Duration) time.Duration { return leases.GetLeaseValidity(ttl) }
 
 // IsAutomaticRenewal reports whether call, which can be nil, is a handle's own. The Core keeps no success of such a call.
-func IsAutomaticRenewal(call *Call) bool { return leases.IsAutomaticRenewal(call) }
+func IsAutomaticRenewal(call *Call) bool { return call != nil && call.IsAutomaticRenewal }

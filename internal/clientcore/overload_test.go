@@ -353,7 +353,7 @@ func TestRenewalNeedsNoProbeUnderOverload(t *testing.T) {
 	h := newRejectingHarness(t)
 	h.start(newGet("k"), 0)
 	h.Advance(2 * maxSeenVersionAge)
-	expectError(t, h.do(newRenewal("k")).Err, nil)
+	expectError(t, h.wait(h.startAutomaticRenewal(10*time.Second)).Err, nil)
 	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), 0)
 }
 
@@ -361,7 +361,7 @@ func TestRenewalUnderOverloadProbesForASeenVersionPastTheRetention(t *testing.T)
 	h := newRejectingHarness(t)
 	h.start(newGet("k"), 0)
 	h.Advance(api.OutcomeRetention + 5*time.Second)
-	expectError(t, h.do(newRenewal("k")).Err, nil)
+	expectError(t, h.wait(h.startAutomaticRenewal(10*time.Second)).Err, nil)
 	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), 1)
 }
 
@@ -369,7 +369,7 @@ func TestSeenVersionOfARenewalUnderOverloadOutlastsItsTimeout(t *testing.T) {
 	h := newRejectingHarness(t)
 	h.start(newGet("k"), 0)
 	h.Advance(api.OutcomeRetention - 2*time.Second)
-	expectError(t, h.wait(h.start(newRenewal("k"), 15*time.Second)).Err, nil)
+	expectError(t, h.wait(h.startAutomaticRenewal(15*time.Second)).Err, nil)
 	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), 1)
 }
 

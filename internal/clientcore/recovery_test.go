@@ -71,6 +71,7 @@ func TestCallWaitsForItsOwnersTurnForAtMostHalfOfItsTime(t *testing.T) {
 		keys[string(sent.Key)] = true
 	}
 	expectEqual(t, "count of sent renewals", len(keys), workerKeyCount)
+	expectAtMost(t, "attempt count", len(h.GetSent(api.Operation_OPERATION_LEASE_RENEW)), 2*workerKeyCount)
 }
 
 func TestStaleReadsAreSpreadOnlyWhileAnswersAreSlow(t *testing.T) {
@@ -129,36 +130,6 @@ func TestLeaseHasOneRenewalWithAValueInFlightInACongestion(t *testing.T) {
 	waiting := h.start(newValueRenewal("k"), 15*time.Second)
 	h.core.Close()
 	expectError(t, waiting.Err, ErrClosed)
-}
-
-func TestPlainRenewalWaitsOnlyForAnUnknownWriteThatCanEndItsLease(t *testing.T) {
-	release := &api.Request{Operation: api.Operation_OPERATION_LEASE_RELEASE, Key: []byte("k"), Token: 1}
-	for name, test := range map[string]struct {
-		unknown, next *api.Request
-		isSent        bool
-	}{
-		"plain after a value":   {newValueRenewal("k"), newRenewal("k"), true},
-		"value after a value":   {newValueRenewal("k"), newValueRenewal("k"), false},
-		"plain after a release": {release, newRenewal("k"), false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, 1, Config{})
-			h.warmUp()
-			h.Serve = serveNothing
-			expectError(t, h.wait(h.start(test.unknown, 100*time.Millisecond)).Err, ErrUnknown)
-			h.Sent = nil
-			h.start(test.next, time.Second)
-			expectEqual(t, "the renewal is sent", len(h.GetSent(api.Operation_OPERATION_LEASE_RENEW)) > 0, test.isSent)
-		})
-	}
-}
-
-func TestRenewalAfterAnOutageNeedsNoProbe(t *testing.T) {
-	h := newHarness(t, 1, Config{})
-	h.warmUp()
-	h.Advance(14 * time.Second)
-	expectError(t, h.wait(h.start(newValueRenewal("k"), 15*time.Second)).Err, nil)
-	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), 0)
 }
 
 func TestLostWriteIsResentAlthoughItsOwnerKeepsReportingAWindow(t *testing.T) {

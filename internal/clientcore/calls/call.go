@@ -66,6 +66,8 @@ type Call struct {
 	MaxQueueDelay time.Duration
 	// ReturnsOverload exempts the call from the owner's window. A response with retry_after_ms ends it with ErrTooManyRequests.
 	ReturnsOverload bool
+	// IsAutomaticRenewal marks a handle's own renewal. It has no value or condition, and no user gets its version or its WriteID.
+	IsAutomaticRenewal bool
 	// Handler is called exactly once.
 	Handler Handler
 

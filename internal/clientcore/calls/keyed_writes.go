@@ -34,8 +34,9 @@ func (c *Call) needsResolution() bool {
 
 // canUndo reports whether a late attempt of w can undo call, which shares a key with it.
 func (w *keyedWrite) canUndo(call *Call) bool {
-	if request := call.Request; isPlainRenewal(request) {
-		return !call.ReturnsOverload && (slices.Contains(w.undoneTokens, request.Token) || slices.Contains(w.undoneTokens, 0))
+	if request := call.Request; request.Operation == api.Operation_OPERATION_LEASE_RENEW && !request.HasValue {
+		return !call.ReturnsOverload &&
+			(request.IfVersion != 0 || slices.Contains(w.undoneTokens, request.Token) || slices.Contains(w.undoneTokens, 0))
 	}
 	return call.needsResolution()
 }

@@ -69,17 +69,9 @@ var renewalCallPool = sync.Pool{New: func() any { return new(renewalCall) }}
 func (l *Lease) startRenewal() {
 	m, r := l.manager, renewalCallPool.Get().(*renewalCall)
 	r.request = api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, ClusterId: l.clusterID, Key: l.key, Token: l.token}
-	r.Call, r.lease = calls.Call{Request: &r.request, CallerTimeout: l.deadline - m.scheduler.Now(), Handler: r}, l
+	r.Call, r.lease = calls.Call{Request: &r.request, CallerTimeout: l.deadline - m.scheduler.Now(), IsAutomaticRenewal: true, Handler: r}, l
 	l.renewal = &r.Call
 	m.calls.Start(l.renewal)
-}
-
-// IsAutomaticRenewal reports whether call, which can be nil, is a handle's own. The client keeps no success of such a call.
-func IsAutomaticRenewal(call *calls.Call) (isAutomatic bool) {
-	if call != nil {
-		_, isAutomatic = call.Handler.(*renewalCall)
-	}
-	return isAutomatic
 }
 
 // HandleEnd implements Handler.
