@@ -8,7 +8,7 @@
 
 Twelve nodes in three zones ran on four cores, with 128 partitions and 400 MB. Each link carried 3,000 packets a second each way, at an MTU of 1,500, behind a queue of 100 ms.
 2,000 workers with 30,000 leases and 20 schedulers sent 26,000 ops/s, without TLS. A zone and the controller's leader fell silent for 45 s, and the run ended 35 s after the return.
-The survivors then send 2,700 to 2,950 packets a second. Every answer was checked, and none was wrong. **Each row below is one run,** since one takes two minutes on seven cores.
+The survivors then send 2,700 to 2,950 packets a second. Every answer was checked, and none was wrong. **Each row below but the last is one run,** and old and new did not alternate three times, since one takes two minutes on seven cores.
 
 The set-up was wrong twice, and both times it looked like the product:
 
@@ -57,7 +57,7 @@ They reproduced at the same second as at full size.
 | Before, with fewer packets for each read and the relief by mean delay | 7,003 | 218,454 | 10,754 | 1.6 s | 0 |
 | The same two changes | **0** | 112,849 | 7,105 | 0.16 s | 0 |
 | And a slow start unless the links are idle, and no release of the backlog beside a queue | **0** | 51,086 | 2,979 | 0.17 s | 10 |
-| **And no relief or handover for speed until the zone has caught up** | **0** | **0** | **0** | 0.16 s | 78 |
+| **And no relief or handover for speed until the zone has caught up,** three runs | **0** | **0** | **0** | 0.11 to 0.16 s | 69 to 85 |
 
 The changes in one row were not measured apart, and the last row also has shorter holds of links and responses. Fewer packets made the return worse at first: the links had almost no queue, so the catch-up started at full speed.
 
@@ -75,7 +75,7 @@ A snapshot's newest chunk was also repeated four times a second while the first 
 
 ## What stands in the way
 
-A returning copy always gets 5/4 of its partition's writes, in all partitions at once. By our count that is a tenth of a survivor's packets at this MTU, and a survivor can have less to spare. One good run does not show that the return is safe then. No owner can move until a copy has caught up.
+A returning copy always gets 5/4 of its partition's writes, in all partitions at once. By our count that is a tenth of a survivor's packets at this MTU, and a survivor can have less to spare. The last three runs failed no call, but the renewal p99 of the return's worst second was 0.4, 0.8 and 5.0 s. In the third, two nodes were still marked as slow for their links. No owner can move until a copy has caught up.
 The remedy is probably to catch up one partition at a time and to hand it over, so that each frees packets for the next. The others would fall further behind meanwhile, and could need snapshots. That was not built.
 At an MTU of 9,000 the same bytes take a sixth of the packets, which was not measured.
 

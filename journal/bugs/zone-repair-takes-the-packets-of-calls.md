@@ -15,7 +15,7 @@ The zone's repair, which begins after 30 s, yielded only to a lack of CPU time. 
 ## Fix
 
 Catch-up has a rate that follows the queue on the node's links, and a survivor hands over no partition for being slow while the zone is away. On twelve nodes no call has failed since while the zone was down.
-The last run had none in the return either, but **that stays open** where the survivors have under a tenth of their packets to spare. [zone-at-a-packet-limit.md](../zone-at-a-packet-limit.md) has the runs.
+The last three runs had none in the return either, but **that stays open** where the survivors have under a tenth of their packets to spare. [zone-at-a-packet-limit.md](../zone-at-a-packet-limit.md) has the runs.
 
 ## Test
 
