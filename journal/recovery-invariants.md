@@ -56,6 +56,16 @@ To force the lasting overload, we lowered the links to 1,400 packets a second fo
 
 The first run was traced, and its generator lagged by 6 s. It showed the cause: each lease had three calls, each with its own resends and `RESOLVE`, so the workers sent five times their calm rate.
 
+These runs had all rules, and the same period's savings of packets. They precede the two corrections for explicit renewals above.
+
+| Load | Leases lost | Renewal p99 under 1 s after | Reads that timed out |
+|---|---|---|---|
+| The independent test's three scripts, twice | 0 in all six runs | | |
+| TLS, and a cut of 9 s | 0; 4,640 renewals were replaced | 8 s | 6,400 |
+| 36,000 ops/s, and a cut of 5 s | 0 | 10 s | 2,000 |
+
+The links still drop some responses 2 to 9 s after the cut, while the stale reads leave, which probably causes that tail. The aim was 2.6 s.
+
 In the simulator's `fleet-reconnect`, which lacks CPU time and not packets, every lease is renewed after 2.2 to 2.4 s, against 2.8.
 
 ## What we had wrong
