@@ -17,6 +17,9 @@ Trigger: The tenant is at `--max-client-connections`, and the client starts a wa
 
 **Open.** Proposed: End only the attempts on the connection, and delay only the calls that need one.
 
+The transport alone cannot do that. If it kept the session and answered the connection's requests with `OVERLOADED`, the core would no longer learn that the node is full,
+and would stop relaying those calls through another node. So the core needs a state in which only the calls for a connection take a relay. Neither was built.
+
 ## Test
 
 `TestRejectedConnectionLeavesTheSession` is an expected failure.
