@@ -175,3 +175,57 @@ One machine models the packet limit with a token bucket, which costs the nodes n
 1. Do the rules for a reconnection, the larger packets and the faster failover help where the limit is real? Twelve nodes with all 325 schedulers have the target's load for each node, so they are the smallest
    cluster that shows it. 0.4.0 and the new build take turns on the same machines.
 2. Only if they do: does the full size keep every lease in a cold start and a reconnection, and how long do its recoveries take? A worker's packets grow with the number of its owners, so twelve nodes cannot show that.
+
+## Twelve nodes with the changes of 0.5.0
+
+Twelve nodes, 325 schedulers and 28 generators, with TLS, an MTU of 9,000 and no records. Steal time was 4 to 8% on the mean node, and 10 to 51% on the worst. These machines were faster than the earlier ones,
+so the last four runs have 48,000 workers, which is 1.48 times the target's load. Each is a cold start, a cut of 5 s and a zone's loss, in 95 s. The rows are in the order of the runs.
+
+| Build | Workers | Renewal p99 under 1 s after the cut, s | Cold start's backlog ends, s | Failed calls | Leases lost | Packets for each operation |
+|---|---|---|---|---|---|---|
+| `535b685d`: the recovery's rules and the path's MTU | 32,500 | 7 | 8 | 1 | 0 | 1.71 |
+| 0.4.0 | 32,500 | 11 | 7 | 315 | 0 | 1.66 |
+| `535b685d` | 48,000 | 4 | 14 | 10,571 | 0 | 1.36 |
+| 0.4.0 | 48,000 | 4 | 14 | 16,317 | 1 | 1.36 |
+| 0.4.0 | 48,000 | 3 | 10 | 2,598 | 0 | 1.42 |
+| `878fbb25`: also fuller packets, and seen versions in the accept | 48,000 | 3 | 14 | 3 | 0 | 1.03 |
+
+The first two had one process for each generator, whose lag of 2 s decided their p99. The others had three.
+
+- **The larger MTU alone gained nothing.** A steady run needed 1.89 packets for each operation with either build, because a scheduler's packet holds about 1.25 reads. We had assumed that full packets were the limit.
+- **The holds that save packets cost the median.** With them it was 1.48 packets, and the median read took 29 ms instead of 21.
+- **Owners rejected many requests of the cold start for their commit delay,** and some reads waited for a timer of 8 s beside idle nodes. [Both were then fixed](cold-start.md).
+
+## Where the time goes with the changes of 0.5.0
+
+48 nodes, 66 GB, 110 generators with three processes each, TLS, an MTU of 9,000, and 1,690,000 ops/s. 0.4.0 ran first, and then `386f402e` for the steady load and `8cb3374b` for the faults, on the same machines. Each figure is from one run,
+with every answer checked but no history. Steal time was 5 to 6% on the mean node, half of that in the earlier runs, and 44 to 51% on the worst.
+
+| | 0.4.0 | New | Limit | Target |
+|---|---|---|---|---|
+| Steady renewals, p50 / p99 ms | 38 / 142 | 29 / 106 | | |
+| Steady reads | 43 / 209 | 39 / 187 | | |
+| Two echoes beside that load | 35 / 84 | 16 / 50 | | |
+| Read p99 over that of two echoes | 2.5 | **3.8** | 1 | 2 |
+| Packets for each operation | 1.64 | 1.35 | | |
+| Failed calls; lost leases, in that run and its start | 12,050; 1 | 16; 0 | | |
+| Cold start: the medians; both p99 are under 1 s after, s | 6; 11 | 2; 10 | 2.5 | 10 |
+| Its failed calls; lost leases | 6,806; 0 | 0; 0 | | 0 leases |
+| After the cut: the medians; the renewal p99; the read p99 are under 1 s, s | 2; 5; 11 | 1; 3 to 4; 10 | 1.3 | 5 for renewals |
+| Its failed calls; lost leases | 18,653; 0 | 793; 0 | | 0 leases |
+| Zone loss: all partitions serve, by samples of the status, s | 0.9 to 1.9 | 1.6 to 2.2 | 0.5 | 2 |
+| Its renewal p99 is under 1 s after, s | 3, and once more at 12 | **13** | 0.5 | |
+| Its failed calls in 45 s; lost leases | 2; 0 | **84,278, or 0.11%**; 0 | 0 | 0.01% |
+| Storing the records took, s | 189 | **300** | | |
+
+A read's mean of 50 ms, against 55: the generator's lag 1, the client's queue 3, its hold 7, the node's input 4, the confirmation 17 (24 before), the response 1, and 17 for the client's hops and the packet's other reads.
+The nodes' machines were 64% busy, of which the store took 22 points and steal time 5. They waited for the disk for 2%.
+
+- **0.4.0 lost no lease in the reconnection either.** So these machines do not show that the loss of 11,307 is fixed. Only the [packet limit on one machine](recovery-invariants.md) does.
+- **The zone's loss is worse, and was not traced.** All failures began in its first 10 s. The controller found three survivors saturated, two with queues of 2.3 s, and moved their partitions over about 10 s.
+  The suspects are the new rules that keep partitions in place during congestion and a zone's absence, and the load of three nodes that had been relieved for their mean delay. But the run also followed a restart of all nodes by under a minute,
+  because a time limit of ours had ended the first attempt, and that of 0.4.0 did not.
+- **The tail's ratio rose because the echo fell.** Fewer packets halved the tunnels' delay, but a read spends the gain in holds and in the client's queue, which an echo has not. What stands in the way is that trade: without the holds the packets return.
+- **The bulk load took 1.6 times as long.** We suspect the windows that now close on a link's queue, and did not trace it.
+
+The two clusters took 295 core-hours.
