@@ -47,3 +47,28 @@ def test_reported_delay_expires():
     assert (node.request_delay, node.round_trip) == (8, 1)
     node.expire_estimates(61)
     assert (node.request_delay, node.round_trip) == (0, 0.2)
+
+
+def create_isolated_router(now):
+    router = Router(Mock(), ["a:1", "b:1", "c:1", "d:1"], None, 0, endpoints_only=False)
+    router.start_task = lambda coroutine: coroutine.close() or Mock()
+    router.isolation.record_failure(now - 1)
+    return router
+
+
+def test_isolated_client_waits_only_for_a_dial_that_has_connected():
+    router = create_isolated_router(100)
+    nodes = list(router.nodes.values())
+    router._select_node([], {}, 100)
+    router._select_node([], {}, 100.5)
+    nodes[0].is_shaking_hands = True
+    router._select_node([], {}, 101)
+    assert [node.dial_time for node in nodes] == [100, 100.5, -math.inf, -math.inf]
+
+
+def test_isolated_client_dials_a_replica_again_before_other_nodes():
+    router = create_isolated_router(100)
+    replica = router.nodes["d:1"]
+    replica.dial_time = 96
+    router._select_node([replica], {}, 100)
+    assert [node for node in router.nodes.values() if node.dial_task] == [replica]

@@ -64,6 +64,8 @@ class Node:
         self.failure_time = math.inf
         self.last_error: Error | None = None
         self.dial_task: asyncio.Task[None] | None = None
+        # It is true while dial_task has a TCP connection, and waits for the node's greeting.
+        self.is_shaking_hands = False
         self.dial_time = self.heard_time = self.outcome_time = -math.inf
         # The time at which the last answered ping was sent.
         self.confirmed_time = -math.inf
@@ -337,6 +339,7 @@ class Node:
                 self._dial_count += 1
                 tls_context = self._router.tls.get_context() if self._router.tls else None
                 connection = await open_connection(self.address, tls_context, self._dial_count - 1)
+                self.is_shaking_hands = True
                 name = await self._shake_hands(connection)
         except BaseException as error:
             if connection:
@@ -373,7 +376,7 @@ class Node:
         self._router.start_task(asyncio.sleep(_DRAIN_SECONDS)).add_done_callback(lambda _: replaced.close())
 
     def _end_dial(self, _: object) -> None:
-        self.dial_task = None
+        self.dial_task, self.is_shaking_hands = None, False
         self._router.engine.reviewer.schedule_review()
 
     async def _shake_hands(self, connection: Connection) -> str:

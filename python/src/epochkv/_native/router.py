@@ -31,8 +31,10 @@ _REDIAL_SECONDS = 2.0
 # If this many nodes respond and none helps, the fault is not theirs, and the client dials no further member.
 _MAX_SEARCHED_NODE_COUNT = 8
 _DIAL_INTERVAL_SECONDS = 0.25
-# An isolated client dials at most this often. While a dial is in progress, a busy node may have queued its handshake.
+# An isolated client dials at most this often. Once TCP has connected, a busy node may have queued the handshake.
 _ISOLATED_DIAL_INTERVAL_SECONDS, _ISOLATED_HANDSHAKE_SECONDS = 0.5, 3.0
+# It dials a route's replicas again after this long, ahead of the other nodes.
+_REPLICA_REDIAL_SECONDS = 4.0
 # If this many endpoints have failed as the relay of a route, the client probes the others in parallel.
 _MAX_FAILED_RELAY_COUNT = 2
 _RELAY_PROBE_TIMEOUT_SECONDS = 2.0
@@ -229,7 +231,8 @@ class Router:
         if best and now < self.budget.congestion_end and len(responsive) > 1:
             return best  # The load explains its failure, and a handshake would add to that.
         if best is None or rank_node(best)[0] > oldest_failure_time:
-            self._dial_next_node(candidates if len(responsive) < _MAX_SEARCHED_NODE_COUNT else [*self.endpoints], now)
+            searched = candidates if len(responsive) < _MAX_SEARCHED_NODE_COUNT else [*self.endpoints]
+            self._dial_next_node(searched, preferred, now)
             has_just_failed = best is None or now - rank_node(best)[0] < _REDIAL_SECONDS
             if has_just_failed and any(
                 node.dial_task and now - node.dial_time < _DIAL_WAIT_SECONDS for node in candidates
@@ -237,7 +240,7 @@ class Router:
                 return None
         return best
 
-    def _dial_next_node(self, candidates: list[Node], now: float) -> None:
+    def _dial_next_node(self, candidates: list[Node], preferred: list[Node], now: float) -> None:
         """Staggers the dials, so that a silent node delays the search little, and a fleet does not dial all nodes."""
         if self._maintenance is None or self._maintenance.done():
             self._maintenance = self.start_task(self._maintain_connections())
@@ -255,7 +258,10 @@ class Router:
                 dialable.append(node)
         interval = _DIAL_INTERVAL_SECONDS * (min(dial_count, 3) or 1 / 16)
         if is_isolated:
-            interval = _ISOLATED_HANDSHAKE_SECONDS if dial_count else _ISOLATED_DIAL_INTERVAL_SECONDS
+            has_handshake = any(node.is_shaking_hands for node in candidates)
+            interval = _ISOLATED_HANDSHAKE_SECONDS if has_handshake else _ISOLATED_DIAL_INTERVAL_SECONDS
+            replicas = [node for node in preferred if now - node.dial_time >= _REPLICA_REDIAL_SECONDS]
+            dialable = [node for node in replicas if node in dialable] or dialable
         if dialable and now - self._last_dial_time >= interval:
             self._last_dial_time = now
             min(dialable, key=lambda node: (node.connection is not None, node.dial_time)).start_dial(now)

@@ -43,8 +43,11 @@ final class Isolation {
         return loop.now - silentSince >= ISOLATION_DELAY;
     }
 
-    void recordFailure() {
-        silentSince = Math.min(silentSince, loop.now);
+    /** If peer has been silent since a recent isolation, its failure starts no further one, whose end would clear its suspicion again. */
+    void recordFailure(Peer peer) {
+        if (Math.max(peer.connection.heardAt, peer.datagrams.heardAt) >= endedAt || loop.now - endedAt > MAX_REMAINING_TIME) {
+            silentSince = Math.min(silentSince, loop.now);
+        }
     }
 
     /** Precedes each response. If several nodes have been silent, an isolation explains that. */

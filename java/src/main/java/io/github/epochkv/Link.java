@@ -205,7 +205,7 @@ abstract class Link {
             redialAt = loop.now + Clock.computeBackoff(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY, failureCount++);
             addressIndex++;
             if (attemptCount > 0 || failureCount <= 2 && pool.hasReachedCluster) {
-                pool.isolation.recordFailure();
+                pool.isolation.recordFailure(peer);
             }
             peer.recordFailure(this, new EpochKvException(code, peer.address + ": " + message));
             close();
@@ -304,7 +304,7 @@ abstract class Link {
         if (isUsable() && heardAt <= pingedAt) {
             state = State.SUSPECTED;
             suspectedAt = loop.now;
-            pool.isolation.recordFailure();
+            pool.isolation.recordFailure(peer);
             peer.recordFailure(this, new EpochKvException(ErrorCode.UNAVAILABLE, peer.address + ": no answer to a ping"));
         }
         long silence = loop.now - suspectedAt;

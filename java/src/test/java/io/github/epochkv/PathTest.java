@@ -65,6 +65,30 @@ class PathTest extends ClusterTestBase {
     }
 
     @Test
+    void nodeThatStaysSilentAfterAnIsolationStartsNoFurtherOne() throws Exception {
+        try (Client idle = Client.builder(cluster.endpoints).tlsDirectory(cluster.adminDirectory).build()) {
+            List<Boolean> activeStates = callOnLoop(idle, () -> {
+                Pool pool = idle.engine.pool;
+                Isolation isolation = new Isolation(pool);
+                Peer reachable = new Peer(pool, "reachable:1");
+                Peer silent = new Peer(pool, "silent:1");
+                long startTime = pool.loop.now;
+                List<Boolean> states = new ArrayList<>();
+                for (Peer failed : List.of(silent, silent, reachable)) {
+                    isolation.recordFailure(failed);
+                    pool.loop.now += Clock.SECOND;
+                    states.add(isolation.isActive());
+                    isolation.recordResponse(reachable.connection, true);
+                    reachable.connection.heardAt = pool.loop.now;
+                }
+                pool.loop.now = startTime;
+                return states;
+            });
+            assertEquals(List.of(true, false, true), activeStates);
+        }
+    }
+
+    @Test
     void connectionWithoutAGreetingIsReplaced() throws Exception {
         SlowRelay relay = new SlowRelay(cluster.endpoints.split(",")[0], 1);
         try (Client distant = Client.builder(relay.address).tlsDirectory(cluster.adminDirectory).build()) {
