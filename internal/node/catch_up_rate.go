@@ -19,8 +19,10 @@ const (
 	maxAddedDelay = 10 * time.Millisecond
 	// The rate grows by these factors in a delayInterval: on calm links, on busy ones, and near the last one that was too high.
 	calmRateGrowth, busyRateGrowth, probingRateGrowth = 2, 1.25, 1.0625
-	// catchUpBurstDuration is the time whose bytes may be sent at once.
-	catchUpBurstDuration = 20 * time.Millisecond
+	// A follower gets one burst in each round trip. It has the bytes of minBurstDuration, or of burstRoundTripCount
+	// base round trips if that is longer, so that a long path with jitter can use the rate.
+	minBurstDuration    = 20 * time.Millisecond
+	burstRoundTripCount = 2
 	// maxCatchUpDebt bounds the pause after bytes that could not be deferred.
 	maxCatchUpDebt = time.Second
 	// A link's base round trip grows by the elapsed time over baseDriftDivisor, so that a longer path is no queue for long.
@@ -37,7 +39,9 @@ type catchUpRate struct {
 	// queueCountdown is queueMemory after an interval with a queue, and falls by 1 with each other.
 	queueCountdown int
 	// requestDelay is the smoothed mean delay of the intervals with little or no catch-up.
-	requestDelay               time.Duration
+	requestDelay time.Duration
+	// longestRoundTrip is the highest base round trip of the links that had a sample in the last interval.
+	longestRoundTrip           time.Duration
 	advancedAt, intervalEndsAt time.Duration
 }
 
@@ -48,11 +52,18 @@ func (r *catchUpRate) getRate() float64 {
 	return r.rate
 }
 
-func (r *catchUpRate) maySend() bool { return r.debt.Load() <= 0 }
+func (r *catchUpRate) getBurstDuration() time.Duration {
+	return max(minBurstDuration, burstRoundTripCount*r.longestRoundTrip)
+}
+
+// maySend allows the debt of a long path's larger burst. Otherwise a follower would grant nothing after each one.
+func (r *catchUpRate) maySend() bool {
+	return float64(r.debt.Load()) <= r.getRate()*(r.getBurstDuration()-minBurstDuration).Seconds()
+}
 
 func (r *catchUpRate) hasRecentQueue() bool { return r.queueCountdown > 0 }
 
-func (r *catchUpRate) getBurstBytes() int { return int(r.getRate() * catchUpBurstDuration.Seconds()) }
+func (r *catchUpRate) getBurstBytes() int { return int(r.getRate() * r.getBurstDuration().Seconds()) }
 
 func (r *catchUpRate) charge(byteCount int) {
 	r.debt.Add(int64(byteCount))
@@ -63,7 +74,9 @@ func (r *catchUpRate) charge(byteCount int) {
 func (r *catchUpRate) advance(monitor *delayMonitor, peers []*peer, now time.Duration) {
 	if r.intervalEndsAt != monitor.intervalEndsAt {
 		r.intervalEndsAt = monitor.intervalEndsAt
-		r.adjustRate(measureCommonDelays(peers))
+		delays := measureLinkDelays(peers)
+		r.longestRoundTrip = delays.longestRoundTrip
+		r.adjustRate(delays)
 	}
 	debt := min(max(float64(r.debt.Load()), 0), r.getRate()*maxCatchUpDebt.Seconds())
 	r.debt.Store(int64(debt - r.getRate()*min(now-r.advancedAt, delayInterval).Seconds()))
@@ -71,9 +84,13 @@ func (r *catchUpRate) advance(monitor *delayMonitor, peers []*peer, now time.Dur
 }
 
 // adjustRate also lowers an unused rate on busy links, so that the next catch-up starts slowly there.
-func (r *catchUpRate) adjustRate(leastDelay, meanDelay time.Duration) {
+func (r *catchUpRate) adjustRate(delays linkDelays) {
 	rate, usedRate := r.getRate(), float64(r.usedBytes.Swap(0))/delayInterval.Seconds()
-	isCalm, hasQueue := meanDelay < calmDelay, leastDelay >= minQueueDelay || meanDelay >= r.requestDelay*3/2+maxAddedDelay
+	meanDelay := delays.mean
+	// On a long path, jitter alone exceeds minQueueDelay and maxAddedDelay in the few samples of an interval.
+	hasStandingQueue := delays.least >= max(minQueueDelay, delays.baseRoundTrip)
+	hasGrownQueue := meanDelay >= r.requestDelay*3/2+max(maxAddedDelay, delays.baseRoundTrip/2)
+	isCalm, hasQueue := meanDelay < calmDelay, hasStandingQueue || hasGrownQueue
 	if usedRate == 0 || rate == minCatchUpRate {
 		r.requestDelay += (meanDelay - r.requestDelay) / 8
 	}
@@ -102,9 +119,15 @@ func (r *catchUpRate) adjustRate(leastDelay, meanDelay time.Duration) {
 	}
 }
 
-// measureCommonDelays returns what the shortest and the mean round trip of the last interval had above the base,
-// on the best link. Both are 0 without any round trip.
-func measureCommonDelays(peers []*peer) (leastDelay, meanDelay time.Duration) {
+// linkDelays describes a node's links in the last interval. It is zero without any round trip.
+type linkDelays struct {
+	// least and mean are what the best link's shortest and mean round trip had above its baseRoundTrip.
+	least, mean, baseRoundTrip time.Duration
+	// longestRoundTrip is the highest base round trip of any link.
+	longestRoundTrip time.Duration
+}
+
+func measureLinkDelays(peers []*peer) (delays linkDelays) {
 	isFirst := true
 	for _, p := range peers {
 		shortest, mean := p.timer.quality.shortestRoundTrips[1], p.timer.mean.previous
@@ -112,9 +135,11 @@ func measureCommonDelays(peers []*peer) (leastDelay, meanDelay time.Duration) {
 			continue
 		}
 		p.baseRoundTrip = min(cmp.Or(p.baseRoundTrip, shortest)+delayInterval/baseDriftDivisor, shortest)
-		if isFirst || mean-p.baseRoundTrip < meanDelay {
-			leastDelay, meanDelay, isFirst = shortest-p.baseRoundTrip, mean-p.baseRoundTrip, false
+		delays.longestRoundTrip = max(delays.longestRoundTrip, p.baseRoundTrip)
+		if isFirst || mean-p.baseRoundTrip < delays.mean {
+			delays.least, delays.mean, delays.baseRoundTrip = shortest-p.baseRoundTrip, mean-p.baseRoundTrip, p.baseRoundTrip
+			isFirst = false
 		}
 	}
-	return leastDelay, meanDelay
+	return delays
 }

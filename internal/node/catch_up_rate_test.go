@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -83,5 +84,41 @@ func TestLongerPathLimitsTheCatchUpOnlyForMinutes(t *testing.T) {
 	m.run(4*time.Minute, true)
 	if rate, _ := m.run(time.Second, true); rate < 40<<20 {
 		t.Errorf("%d bytes a second, expected at least %d", rate, 40<<20)
+	}
+}
+
+// The node has just started, at minCatchUpRate. In each round trip it receives what it has granted in the previous one, as in GrantCredits.
+func TestCatchUpSpeedsUpOnLongIdlePathsWithJitter(t *testing.T) {
+	const pathDelay, backlogBytes, entryBytes, timeout = 46 * time.Millisecond, 4 << 20, 1000, 10 * time.Second
+	for _, maxJitter := range []time.Duration{10 * time.Millisecond, 20 * time.Millisecond} {
+		for seed := range uint64(20) {
+			m, random := &linkModel{peers: []*peer{{node: 1}, {node: 2}}}, rand.New(rand.NewPCG(seed, 0))
+			m.rate.rate = minCatchUpRate
+			drawRoundTrip := func() time.Duration {
+				return pathDelay + time.Duration(random.Int64N(int64(maxJitter))+random.Int64N(int64(maxJitter)))
+			}
+			receivedBytes, grantedBytes, arrivesAt := 0, entryBytes, 2*delayInterval
+			for end := arrivesAt + timeout; m.now < end; m.now += host.TickInterval {
+				if m.now%heartbeatInterval == 0 {
+					for _, p := range m.peers {
+						roundTrip := drawRoundTrip()
+						p.timer.quality.observeRoundTrip(roundTrip)
+						p.timer.mean.add(roundTrip)
+					}
+				}
+				if m.now >= arrivesAt {
+					m.rate.charge(grantedBytes)
+					receivedBytes, grantedBytes, arrivesAt = receivedBytes+grantedBytes, entryBytes, m.now+drawRoundTrip()
+					if m.rate.maySend() {
+						grantedBytes = m.rate.getBurstBytes()
+					}
+				}
+				m.monitor.tick(m.peers, 0, m.now)
+				m.rate.advance(&m.monitor, m.peers, m.now)
+			}
+			if receivedBytes < backlogBytes {
+				t.Errorf("maxJitter %v, seed %d: %d bytes in %v, expected at least %d", maxJitter, seed, receivedBytes, timeout, backlogBytes)
+			}
+		}
 	}
 }
