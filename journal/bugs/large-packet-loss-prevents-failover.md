@@ -27,6 +27,11 @@ Two other designs were rejected by reasoning, and not built:
 The padding costs 9 KiB for each failed connection, and no format changes: 0.4.0 ignores the field. It is sent once, not until its echo, because a congested link carries thousands of messages in a round trip.
 If the peer's connection replaces the one with the padding, the next stall repeats it.
 
+**That case is open.** An independent test, by a model, began the fault on the owner's two links 1 to 8 s apart, and no put succeeded for 15 to over 30 s in 4 of 6 runs.
+A second after each failure, the shared connection replaces the one with the padding, which is no link failure, so small heartbeats pass. Each link is then reachable for 3 s and unreachable for 0.1 to 0.3 s,
+and the failover needs both at once. The untried remedy is to pad the first message of each new connection until one has been echoed.
+`TestPeerStaysUnreachableIfItsPaddedMessageIsLostWithAReplacedConnection` is its expected failure. It loses the padded message itself, so a fix in the host needs another test.
+
 ## Test
 
 `TestOwnerWhoseLinksDropLargePacketsIsReplaced`, for which the simulator's links can stall on a large message. The original case, on real processes, passes too.

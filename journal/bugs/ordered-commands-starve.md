@@ -22,6 +22,9 @@ A revocation still overtakes it. `spec/permit.pml` has neither swaps nor shared 
 
 Readers with one holder name still overtake each other.
 
+**Open:** a swap whose attempts are over 1 s apart gets no deferral, and starved in 12 of 12 attempts beside one standby. A longer `maxDeferral` would delay the standby's answers by as much, so the guide states the limit.
+`TestFailedWritesStarveNoSwapWhoseAttemptsAreASecondApart` is its expected failure.
+
 ## Test
 
 `TestFailedWritesStarveNoOrderedWrite` and `TestOnlyItsOwnHolderOrARevocationOvertakesASharedAcquisition`.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 const testRoundTrip = 100 * time.Millisecond
@@ -62,4 +63,25 @@ func TestPrefixMarkOvertakesAWriteDuringItsDeferral(t *testing.T) {
 	abandoned := owner.order(swap)
 	owner.call(&api.Request{Operation: api.Operation_OPERATION_MARK_PREFIX, Key: []byte("k")}, statusOK)
 	owner.call(abandoned, statusNeverApplied)
+}
+
+func TestFailedWritesStarveNoSwapWhoseAttemptsAreASecondApart(t *testing.T) {
+	const attemptCount = 12
+	issue, owner := xfail.Mark(t), newTestOwner(t)
+	swap := listPairWrites(owner.put("key", ""), "value")["swap"]
+	for range attemptCount {
+		attempt := owner.order(swap)
+		for range time.Second/testRoundTrip + 1 {
+			owner.advanceClock(testRoundTrip)
+			owner.submit(listPairWrites(&api.Response{}, "")["creation"])
+			owner.commit()
+		}
+		response, _ := owner.submit(attempt)
+		owner.commit()
+		if response.Status == statusOK {
+			return
+		}
+		requireEqual(t, "status of the swap", response.Status, statusNeverApplied)
+	}
+	issue.Errorf("all %d attempts of the swap were rejected, expected one to apply", attemptCount)
 }
