@@ -83,7 +83,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Write permits](write-permits.md)
 - [An independent record of delayed and repeated writes, and ordered commands](write-order-audit.md)
 - [What became of the wrong answers of 0.3.0](wrong-answers-audit.md)
-- [write-invariants.md](write-invariants.md): the invariants of a write's order and outcome, and deferred failures instead of exemptions
+- [The invariants of a write's order and outcome](write-invariants.md)
 
 ## Storage, backup and upgrades
 
@@ -148,9 +148,9 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [The CPU cost of gRPC workers](gateway-speed.md)
 - [The cost of each interface](interface-costs.md)
 - [An idle node's CPU time and memory](idle-node.md)
-- [packet-rate.md](packet-rate.md): the packets of each operation under a packet limit, the path's MTU, and the holds that save packets
-- [cold-start.md](cold-start.md): a new worker's packets, seen versions in the accept, and the pauses that left the links idle
-- [bursts-of-steal-time.md](bursts-of-steal-time.md): relieving a node by its mean delay, and the second attempts at a replica, which lost
+- [Fewer packets for each operation](packet-rate.md)
+- [The cold start](cold-start.md)
+- [Bursts of steal time](bursts-of-steal-time.md)
 
 ## Overload
 
@@ -167,10 +167,10 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Who gets a slow disk](overload-fairness.md)
 - [Overload and a slow node on separate machines](overload-on-separate-machines.md)
 - [Failures at peak load, in the simulator](simulated-peak.md)
-- [recovery-invariants.md](recovery-invariants.md): five invariants that keep a recovery from amplifying itself
-- [native-reconnection.md](native-reconnection.md): the reconnection of Python and Java fleets
-- [congestion-and-owners.md](congestion-and-owners.md): why shared congestion changes no owner, and how it differs from a fault
-- [zone-at-a-packet-limit.md](zone-at-a-packet-limit.md): the phases of a zone's failover, and the calls that failed in its repair and return
+- [Recovery must not amplify itself](recovery-invariants.md)
+- [The reconnection of Python and Java fleets](native-reconnection.md)
+- [Congestion that all nodes share](congestion-and-owners.md)
+- [A zone's loss and return at a packet limit](zone-at-a-packet-limit.md)
 
 ## Testing and measuring
 
