@@ -13,7 +13,7 @@ and used them from packages installed outside the checkout, on real processes of
 | Python | A signal's exception in `lock` leaked a self-renewing lease: 22 of 4,919 interruptions. | Fixed: 0 of 6,410 |
 | Python | Port 72936 dialed port 7400. | Fixed |
 | Java | A watch of a key with an unpaired surrogate closed the whole client, and ended its leases. | Fixed |
-| Python | Wrong TLS settings fail only at the timeout. | [Open](../docs/known-issues.md#clients) |
+| Python | Wrong TLS settings fail only at the timeout. | [Fixed later](bugs/python-reports-tls-settings-late.md) |
 | Java | A connection that only the node has lost before its greeting delays lists and watches for 15 s. | [Fixed](bugs/java-waits-for-half-open-connection.md) |
 
 Reading found the first three, and the histories below showed none of the fixed bugs. Two smaller differences remain: Java's `clusterId("0")` means any cluster,

@@ -15,8 +15,9 @@ The loop's daemon thread no longer runs, and `LoopThread.run` waits for it witho
 
 ## Fix
 
-**Open.** Proposed: If `sys.is_finalizing()`, return from `run_cleanup`, and raise `ClosedError` in `run`.
+Once `sys.is_finalizing()`, closing and releasing do nothing, and every call that needs a thread raises `ClosedError`. That includes a new client and a loss callback, whose `Thread.start` would wait for ever too.
+The lease then expires. A release from the finalizer's own thread was rejected: the loop's thread can have stopped in the middle of a callback.
 
 ## Test
 
-`test_program_exits_if_a_finalizer_closes_the_client` is an expected failure.
+`test_program_exits_if_a_finalizer_uses_the_client`.

@@ -15,8 +15,11 @@ The child inherits a lock that the loop's thread held: that of `functools.cached
 
 ## Fix
 
-**Open.** Proposed: Stop the loop's thread between two callbacks before a fork.
+`Engine.loop` is a plain property. A fork waits until no other thread is in one of the package's calls of OpenSSL, for at most 5 s. The codec `idna` is imported with the package, since the lock of its import could be inherited as well.
+
+The first proposal, to stop the loop's thread between two callbacks, covers neither `load_tls` nor an asyncio client on a thread of the program. One mutex around OpenSSL could deadlock with a finalizer that calls the client.
+The locks of the C library's resolver are not covered, because a fork would then wait for DNS.
 
 ## Test
 
-`test_child_that_is_forked_during_a_first_call_can_call` is an expected failure.
+`test_child_that_is_forked_during_a_first_call_can_call` and `test_forked_child_inherits_no_lock_of_a_handshake`.

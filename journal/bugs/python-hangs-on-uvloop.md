@@ -15,8 +15,8 @@ uvloop's `call_later(0, ...)` returns a handle without `when`. `Reviewer._review
 
 ## Fix
 
-**Open.** Proposed: Keep the review's due time in a field.
+The reviewer keeps the due time of its timer in a field, on the monotonic clock.
 
 ## Test
 
-`test_client_works_on_a_loop_like_uvloop` is an expected failure.
+`test_client_works_on_a_loop_like_uvloop`.

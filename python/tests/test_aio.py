@@ -4,6 +4,7 @@ import functools
 import pytest
 
 import epochkv
+from cluster import TIMEOUT_SECONDS
 from epochkv import aio
 from epochkv.api import protocol_pb2 as protocol
 from proxy import forward_attempt, ignore_attempt
@@ -155,3 +156,22 @@ async def test_read_locks_of_one_key_take_linear_time(cluster, key, monkeypatch)
             await lease.release()
         assert await client.get(key) is None
     assert len(token_reads) < 30 * lock_count
+
+
+class LoopWithPlainHandles(asyncio.SelectorEventLoop):
+    """Like uvloop, it returns a handle without a time for a delay of 0."""
+
+    def call_later(self, delay, callback, *arguments, **options):
+        if delay <= 0:
+            return self.call_soon(callback, *arguments, **options)
+        return super().call_later(delay, callback, *arguments, **options)
+
+
+def test_client_works_on_a_loop_like_uvloop(cluster, key):
+    async def put_key():
+        async with epochkv.aio.Client(cluster.endpoints) as client, asyncio.timeout(TIMEOUT_SECONDS):
+            version = await client.put(key, b"")
+            assert (await client.get(key)).version == version
+
+    with asyncio.Runner(loop_factory=LoopWithPlainHandles) as runner:
+        runner.run(put_key())

@@ -1,17 +1,12 @@
 """Expected failures for the open bugs of the package."""
 
-import asyncio
 import contextlib
-import signal
-import subprocess
-import sys
 import threading
 import time
 
 import pytest
 
 import epochkv
-from cluster import TIMEOUT_SECONDS, start_process
 from epochkv import Transaction
 from epochkv._blocking.threads import get_loop_thread
 from epochkv.api import protocol_pb2 as protocol
@@ -77,90 +72,3 @@ def test_interrupted_exit_ends_the_renewals(client, key, monkeypatch):
         is_interrupted.set()
     if not lease.wait_until_ended(SYMPTOM_SECONDS):
         raise KnownIssueError("the handle is valid after its block, expected its end")
-
-
-class LoopWithPlainHandles(asyncio.SelectorEventLoop):
-    """Like uvloop, it returns a handle without a time for a delay of 0."""
-
-    def call_later(self, delay, callback, *arguments, **options):
-        if delay <= 0:
-            return self.call_soon(callback, *arguments, **options)
-        return super().call_later(delay, callback, *arguments, **options)
-
-
-@expected_failure()
-def test_client_works_on_a_loop_like_uvloop(cluster, key):
-    async def put_key():
-        failure = asyncio.get_running_loop().create_future()
-        asyncio.get_running_loop().set_exception_handler(
-            lambda _, context: failure.done() or failure.set_result(context)
-        )
-        async with epochkv.aio.Client(cluster.endpoints) as client:
-            put = asyncio.ensure_future(client.put(key, b""))
-            await asyncio.wait([put, failure], return_when=asyncio.FIRST_COMPLETED)
-            if failure.done():
-                put.cancel()
-                assert "has no attribute 'when'" in str(failure.result()["exception"])
-                raise KnownIssueError(f"the loop has logged {failure.result()['exception']!r}, expected a result")
-            await put
-
-    with asyncio.Runner(loop_factory=LoopWithPlainHandles) as runner:
-        runner.run(put_key())
-
-
-CLOSE_IN_FINALIZER = """
-import sys, epochkv
-
-class Worker:
-    client = epochkv.Client(sys.argv[1])
-
-    def __del__(self):
-        print("finalizing", flush=True)
-        self.client.close()
-
-worker = Worker()
-worker.client.get("a")
-"""
-
-
-@expected_failure()
-def test_program_exits_if_a_finalizer_closes_the_client(cluster):
-    with start_process(sys.executable, "-c", CLOSE_IN_FINALIZER, cluster.endpoints[0]) as process:
-        assert process.stdout.readline() == "finalizing\n"
-        try:
-            assert process.wait(SYMPTOM_SECONDS) == 0
-        except subprocess.TimeoutExpired:
-            raise KnownIssueError(f"the program runs {SYMPTOM_SECONDS} s after its end, expected an exit") from None
-
-
-FORK_DURING_FIRST_CALL = """
-import asyncio, os, signal, sys, threading, epochkv
-
-get_running_loop, is_in_call, has_forked = asyncio.get_running_loop, threading.Event(), threading.Event()
-
-def get_loop_slowly():
-    if sys._getframe(1).f_code.co_name == "loop":
-        asyncio.get_running_loop = get_running_loop
-        is_in_call.set()
-        has_forked.wait(20)
-    return get_running_loop()
-
-asyncio.get_running_loop = get_loop_slowly
-threading.Thread(target=epochkv.Client(sys.argv[1]).get, args=["a"], daemon=True).start()
-is_in_call.wait(20)
-if os.fork() == 0:
-    signal.alarm(int(sys.argv[2]))
-    epochkv.Client(sys.argv[1]).get("a")
-    os._exit(0)
-has_forked.set()
-print(os.waitstatus_to_exitcode(os.wait()[1]))
-"""
-
-
-@expected_failure()
-def test_child_that_is_forked_during_a_first_call_can_call(cluster):
-    command = [sys.executable, "-c", FORK_DURING_FIRST_CALL, cluster.endpoints[0], str(SYMPTOM_SECONDS)]
-    status = int(subprocess.check_output(command, timeout=TIMEOUT_SECONDS))
-    if status == -signal.SIGALRM:
-        raise KnownIssueError(f"the child's call has not ended after {SYMPTOM_SECONDS} s, expected a result")
-    assert status == 0

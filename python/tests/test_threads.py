@@ -171,3 +171,58 @@ print(client.lock(key).is_held())
 
 def test_finalizer_on_the_loop_blocks_nothing(cluster, key):
     assert run_script(FINALIZER_ON_THE_LOOP, cluster.endpoints[0], key) == "True\n"
+
+
+USE_IN_FINALIZER = """
+import sys, epochkv
+
+class Worker:
+    def __init__(self):
+        self.client = epochkv.Client(sys.argv[1])
+        self.lease, self.watch = self.client.lock(sys.argv[2]), self.client.watch(sys.argv[2])
+        self.cache = self.client.cache_prefix(sys.argv[2])
+
+    def __del__(self):
+        for call in (lambda: self.client.get("a"), lambda: self.lease.add_loss_callback(print)):
+            try:
+                call()
+            except epochkv.ClosedError:
+                print("closed")
+        with self.client, self.lease, self.watch, self.cache:
+            pass
+        print("finalized", flush=True)
+
+worker = Worker()
+"""
+
+
+def test_program_exits_if_a_finalizer_uses_the_client(cluster, key):
+    assert run_script(USE_IN_FINALIZER, cluster.endpoints[0], key) == "closed\nclosed\nfinalized\n"
+
+
+FORK_DURING_FIRST_CALL = """
+import asyncio, os, signal, sys, threading, epochkv
+
+get_running_loop, is_in_call, has_forked = asyncio.get_running_loop, threading.Event(), threading.Event()
+
+def get_loop_slowly():
+    if sys._getframe(1).f_code.co_name == "loop":
+        asyncio.get_running_loop = get_running_loop
+        is_in_call.set()
+        has_forked.wait(20)
+    return get_running_loop()
+
+asyncio.get_running_loop = get_loop_slowly
+threading.Thread(target=epochkv.Client(sys.argv[1]).get, args=["a"], daemon=True).start()
+is_in_call.wait(20)
+if os.fork() == 0:
+    signal.alarm(int(sys.argv[2]))
+    epochkv.Client(sys.argv[1]).get("a")
+    os._exit(0)
+has_forked.set()
+print(os.waitstatus_to_exitcode(os.wait()[1]))
+"""
+
+
+def test_child_that_is_forked_during_a_first_call_can_call(cluster):
+    assert run_script(FORK_DURING_FIRST_CALL, cluster.endpoints[0], str(TIMEOUT_SECONDS // 2)) == "0\n"

@@ -2,13 +2,13 @@ import shutil
 import socket
 import ssl
 import subprocess
+import sys
 import time
 
 import pytest
 
 import epochkv
-from cluster import BINARY, start_cluster, wait_until
-from known_issues import KnownIssueError, expected_failure
+from cluster import BINARY, TIMEOUT_SECONDS, start_cluster, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -81,20 +81,50 @@ def test_node_must_have_the_dialed_name(tls_cluster, issue_identity, monkeypatch
     tls, address = epochkv.load_tls(issue_identity("worker", "--write", "a")), tls_cluster.endpoints[0]
     with (
         epochkv.Client(address.replace("127.0.0.1", "node.test"), tls=tls, timeout=2) as client,
-        pytest.raises(epochkv.UnavailableError, match="Hostname mismatch"),
+        pytest.raises(epochkv.PermissionDeniedError, match="Hostname mismatch"),
     ):
         client.get("a")
 
 
-@expected_failure()
-def test_call_without_a_certificate_fails_before_its_timeout(tls_cluster):
-    with (
-        epochkv.Client(tls_cluster.native_endpoints, timeout=1) as client,
-        pytest.raises(epochkv.Error, match="requires TLS") as failure,
-    ):
-        client.get("a")
-    if "no outcome within" in str(failure.value):
-        raise KnownIssueError(f"the error is {failure.value!r}, expected one before the timeout")
+@pytest.mark.parametrize("mistake", ["no TLS", "plaintext cluster", "other authority"])
+def test_wrong_tls_settings_end_a_call_without_a_timeout(cluster, tls_cluster, issue_identity, tmp_path, mistake):
+    directory, endpoints = issue_identity("worker", "--write", "a"), tls_cluster.native_endpoints
+    if mistake == "plaintext cluster":
+        endpoints = cluster.native_endpoints
+    elif mistake == "other authority":
+        subprocess.run([BINARY, "certs", "create-ca", tmp_path / "other"], check=True, stdout=subprocess.DEVNULL)
+        shutil.copy(tmp_path / "other/ca.crt", directory)
+    cause = {"no TLS": "requires TLS", "plaintext cluster": "does not use TLS"}.get(mistake, "verify failed")
+    with epochkv.Client(endpoints, tls=None if mistake == "no TLS" else epochkv.load_tls(directory)) as client:
+        for call in (client.get, client.lock, client.watch):
+            with pytest.raises(epochkv.PermissionDeniedError, match=cause):
+                call("a")
+
+
+FORK_DURING_HANDSHAKE = """
+import os, ssl, sys, threading, time, epochkv
+
+tls, do_handshake = epochkv.load_tls(sys.argv[2]), ssl.SSLObject.do_handshake
+library_mutex, is_in_handshake = threading.Lock(), threading.Event()
+
+def shake_hands_under_mutex(session):
+    with library_mutex:
+        is_in_handshake.set()
+        time.sleep(0.2)
+        do_handshake(session)
+
+ssl.SSLObject.do_handshake = shake_hands_under_mutex
+threading.Thread(target=epochkv.Client(sys.argv[1], tls=tls).get, args=["a"], daemon=True).start()
+is_in_handshake.wait()
+if os.fork() == 0:
+    os._exit(library_mutex.locked())
+sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+"""
+
+
+def test_forked_child_inherits_no_lock_of_a_handshake(tls_cluster, issue_identity):
+    arguments = [tls_cluster.endpoints[0], issue_identity("worker", "--write", "a")]
+    subprocess.run([sys.executable, "-c", FORK_DURING_HANDSHAKE, *arguments], check=True, timeout=TIMEOUT_SECONDS)
 
 
 @pytest.mark.parametrize("roles", [[], ["epochkv:admin"], ["epochkv:member?read=a"], ["epochkv:member"] * 2])

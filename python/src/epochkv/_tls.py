@@ -9,6 +9,8 @@ import time
 from pathlib import Path
 from typing import Any
 
+from ._fork_guard import delay_forks
+
 logger = logging.getLogger("epochkv")
 
 # With this application protocol, a node's HTTP port serves the native protocol too.
@@ -52,6 +54,7 @@ class Credentials:
                 raise ssl.SSLError(f"the certificate has the name {name!r}, expected {self._name!r}")
             self._contents, self._context, self._last_failure = contents, context, ""
 
+    @delay_forks()
     def _build_context(self, protocol: Any = ssl.PROTOCOL_TLS_CLIENT) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
@@ -62,6 +65,7 @@ class Credentials:
         context.load_cert_chain(self._directory / "tls.crt", self._directory / "tls.key", password="")
         return context
 
+    @delay_forks()
     def _read_name(self, context: ssl.SSLContext) -> str:
         """Returns the common name that the unused context presents. Raises SSLError outside its validity period.
 

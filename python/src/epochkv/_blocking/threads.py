@@ -6,6 +6,7 @@ import functools
 import logging
 import os
 import queue
+import sys
 import threading
 import weakref
 from collections.abc import Awaitable, Callable
@@ -16,6 +17,11 @@ from .._errors import ClosedError, InvalidError
 Result = TypeVar("Result")
 
 logger = logging.getLogger("epochkv")
+
+
+def _check_threads_run() -> None:
+    if sys.is_finalizing():
+        raise ClosedError("the interpreter is shutting down, and has stopped the client's threads")
 
 
 class _Job(Generic[Result]):
@@ -58,6 +64,7 @@ class LoopThread:
     """The event loop of all blocking clients of one process."""
 
     def __init__(self) -> None:
+        _check_threads_run()
         self.is_inherited = False
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="epochkv-loop", daemon=True)
@@ -68,10 +75,13 @@ class LoopThread:
             self._loop.call_soon_threadsafe(function)
 
     def run_cleanup(self, start: Callable[[], Awaitable[None]]) -> None:
-        """Like run, but only schedules start if the garbage collector runs a finalizer on the loop's own thread."""
+        """Like run, but only schedules start if the garbage collector runs a finalizer on the loop's own thread.
+
+        It does nothing once the interpreter has stopped that thread. The process's leases then expire.
+        """
         if threading.get_ident() == self._thread.ident:
             self.call_soon(_Job(start, None).start_task)
-        else:
+        elif not sys.is_finalizing():
             self.run(start)
 
     def run(self, start: Callable[[], Awaitable[Result]], discard: Callable[[Result], object] | None = None) -> Result:
@@ -80,6 +90,7 @@ class LoopThread:
         An exception in the calling thread, as from a signal handler, cancels that, or passes the result to discard.
         The thread waits for a lock that no other call uses, so the exception leaves nothing locked.
         """
+        _check_threads_run()
         if self.is_inherited:
             raise ClosedError("the object belongs to the process that has forked this one")
         if threading.get_ident() == self._thread.ident:
@@ -107,6 +118,7 @@ class CallbackThread:
 
     def wrap_callback(self, callback: Callable[[], object]) -> Callable[[], None]:
         """Starts the thread now, or raises RuntimeError. The result only queues callback."""
+        _check_threads_run()
         with self._mutex:
             if self._thread is None:
                 thread = threading.Thread(target=self._run_callbacks, name="epochkv-callbacks", daemon=True)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import encodings.idna  # noqa: F401 - A fork during its first use would inherit the lock of its import.
 import socket
 import struct
 import threading

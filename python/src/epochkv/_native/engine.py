@@ -87,11 +87,15 @@ class Engine:
         self._client_id = int.from_bytes(os.urandom(8)) | 1
         self._sequences = itertools.count(1)
         self.calls: dict[Call, None] = {}
+        self._loop: asyncio.AbstractEventLoop | None = None
         _engines.add(self)
 
-    @functools.cached_property
+    @property
     def loop(self) -> asyncio.AbstractEventLoop:
-        return asyncio.get_running_loop()
+        # In Python 3.11, functools.cached_property has one lock for all instances, which a fork can inherit.
+        if self._loop is None:
+            self._loop = asyncio.get_running_loop()
+        return self._loop
 
     async def execute(
         self, request: Request, timeout: float, *, is_write: bool = False, partition: int = 0, is_ordered: bool = True

@@ -8,7 +8,7 @@ import ssl
 import time
 from typing import TYPE_CHECKING
 
-from .._errors import Error, TooLargeError, UnavailableError
+from .._errors import Error, PermissionDeniedError, TooLargeError, UnavailableError
 from ..api import protocol_pb2 as protocol
 from ..api.connection_pb2 import Hello
 from ..api.request_pb2 import Request, Response
@@ -40,6 +40,7 @@ _MAX_BACKOFF_SECONDS = 15.0
 _WINDOW_EXPIRY_SECONDS = 1.0
 # The window of stale reads grows with each answer within twice the round trip plus the margin, and otherwise shrinks.
 _MIN_STALE_WINDOW, _PROMPT_MARGIN_SECONDS = 4, 0.025
+_DENIALS = (PermissionDeniedError, ssl.SSLError)
 
 
 def describe_response(address: str, response: Response) -> str:
@@ -63,6 +64,9 @@ class Node:
         # The time since which the node has been needed, and has not been responsive.
         self.failure_time = math.inf
         self.last_error: Error | None = None
+        # The end of the last dial if it has failed, and its error if the TLS settings of either side explain that.
+        self.dial_failure_time = -math.inf
+        self.denial: PermissionDeniedError | None = None
         self.dial_task: asyncio.Task[None] | None = None
         # It is true while dial_task has a TCP connection, and waits for the node's greeting.
         self.is_shaking_hands = False
@@ -346,13 +350,17 @@ class Node:
                 connection.close()
             if not isinstance(error, Exception):
                 raise
-            self.last_error = error if isinstance(error, Error) else UnavailableError(f"{self.address}: {error!r}")
+            message = str(error) if isinstance(error, Error) else f"{self.address}: {error!r}"
+            self.dial_failure_time = time.monotonic()
+            self.denial = PermissionDeniedError(message) if isinstance(error, _DENIALS) else None
+            self.last_error = error if isinstance(error, UnavailableError) else UnavailableError(message)
             self._delay_dial()
             if self.name and self.dial_time == self.failure_time:
                 self._router.isolation.record_failure(time.monotonic())
             if isinstance(error, ssl.SSLCertVerificationError):
                 self.disconnect(self.last_error)  # The same server may be behind the existing connection.
         else:
+            self.dial_failure_time, self.denial = -math.inf, None
             self._router.end_silence(self, time.monotonic())
             if self.connection and self.attempts:
                 self._drain_connection(self.connection)
@@ -391,7 +399,9 @@ class Node:
             if isinstance(response := await inputs.get(), Exception):
                 raise response
             if response.call_id == 0 and response.status != protocol.STATUS_OK:
-                raise UnavailableError(describe_response(self.address, response))
+                is_denied = response.status == protocol.STATUS_PERMISSION_DENIED
+                error_type = PermissionDeniedError if is_denied else UnavailableError
+                raise error_type(describe_response(self.address, response))
             return response
 
         router, start_time = self._router, time.monotonic()

@@ -42,7 +42,8 @@ class Reviewer:
         self._engine = engine
         # The recent lateness of the event loop's timers. A response can wait unread for that long.
         self.loop_delay = 0.0
-        self._review_timer: asyncio.TimerHandle | None = None
+        self._review_timer: asyncio.Handle | None = None
+        self._review_due_time = 0.0
         self._needs_full_review = False
         self._earliest_review_time = 0.0
         # The calls of the present review whose retries need the budget.
@@ -51,7 +52,7 @@ class Reviewer:
     def start_reviews(self) -> None:
         """They continue for as long as the engine has calls."""
         if self._review_timer is None:
-            self._review_timer = self._engine.loop.call_later(_REVIEW_INTERVAL_SECONDS, self._review_calls)
+            self._start_timer(_REVIEW_INTERVAL_SECONDS)
 
     def schedule_review(self) -> None:
         """Follows a change of a route or a node."""
@@ -59,13 +60,15 @@ class Reviewer:
             self._needs_full_review = True
             if self._review_timer:
                 self._review_timer.cancel()
-            delay = max(self._earliest_review_time - time.monotonic(), 0)
-            self._review_timer = self._engine.loop.call_later(delay, self._review_calls)
+            self._start_timer(max(self._earliest_review_time - time.monotonic(), 0))
+
+    def _start_timer(self, delay: float) -> None:
+        self._review_due_time = time.monotonic() + delay
+        self._review_timer = self._engine.loop.call_later(delay, self._review_calls)
 
     def _review_calls(self) -> None:
         now, start_cpu_time = time.monotonic(), time.thread_time()
-        lateness = self._engine.loop.time() - self._review_timer.when() if self._review_timer else 0.0
-        self.loop_delay = max(min(lateness, _MAX_LOOP_DELAY_SECONDS), self.loop_delay * 0.8)
+        self.loop_delay = max(min(now - self._review_due_time, _MAX_LOOP_DELAY_SECONDS), self.loop_delay * 0.8)
         is_full, self._needs_full_review, self._review_timer = self._needs_full_review, False, None
         calls = [call for call in self._engine.calls if is_full or call.review_time <= now or call.deadline <= now]
         calls.sort(key=lambda call: call.queue_index)  # Renewals get their partition's retries first.
@@ -81,6 +84,8 @@ class Reviewer:
                     continue
                 if call.deadline <= now:
                     self._engine.expire_call(call)
+                elif call.node is None and (denial := self._engine.router.find_denial(call)):
+                    self._engine.fail_call(call, denial)
                 elif self._review_call(call, nodes, now) and call.route and call.route.is_current:
                     stalled_routes.add(call.route)
                 elif call.route is None and call in self._engine.calls:
@@ -101,7 +106,7 @@ class Reviewer:
             pause = min((time.thread_time() - start_cpu_time) / _MAX_REVIEW_SHARE, _MAX_LOOP_DELAY_SECONDS)
             self._earliest_review_time = now + pause
             if self._engine.calls and self._review_timer is None:
-                self._review_timer = self._engine.loop.call_later(max(pause, interval), self._review_calls)
+                self._start_timer(max(pause, interval))
 
     def _release_retries(self, now: float) -> None:
         due_calls, self._due_calls = self._due_calls, {}

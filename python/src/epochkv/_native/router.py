@@ -13,6 +13,7 @@ from .._tls import Credentials
 from ..api import protocol_pb2 as protocol
 from ..api.request_pb2 import Request, Response
 from .budget import Budget, Query
+from .call import RENEWAL_QUEUE, Call
 from .isolation import Isolation
 from .node import Node, describe_response
 from .routes import Route, RouteTable
@@ -152,6 +153,19 @@ class Router:
                 if self.endpoints_only and (self._relay_search is None or self._relay_search.done()):
                     self._start_relay_search(route, now)
         return route.relay if route.relay and route.relay.is_responsive else None
+
+    def find_denial(self, call: Call) -> PermissionDeniedError | None:
+        """Returns an error of the TLS settings if each endpoint or copy has failed since call began, one with that.
+
+        Renewals, releases and unknown writes outlast it, because the certificates may be about to be replaced.
+        """
+        if call.unknown_count or (call.queue_index == RENEWAL_QUEUE and self.table.root_count):
+            return None
+        nodes = call.route.members if call.route and not self.endpoints_only else self.endpoints
+        if any(node.dial_failure_time < call.start_time for node in nodes):
+            return None
+        denial = next(filter(None, (node.denial for node in nodes)), None)
+        return None if denial is None or any(node.is_responsive for node in self.nodes.values()) else denial
 
     def look_up_routes(self, hashes: list[int], now: float) -> None:
         """Asks for the routes of hashes, unless a request is in progress."""

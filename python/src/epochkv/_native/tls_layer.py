@@ -2,20 +2,25 @@
 
 import ssl
 
+from .._fork_guard import delay_forks
 from .._tls import check_server_role
 
 _MAX_RECORD_BYTES = 16 << 10
+# The reasons for which releases of OpenSSL reject a record that has no header of TLS.
+_PLAINTEXT_REASONS = ("WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE")
 
 
 class TLSLayer:
     """The client's side of one connection. Its methods raise OSError."""
 
+    @delay_forks()
     def __init__(self, context: ssl.SSLContext, host: str) -> None:
         self.is_established = False
         self._input, self._output = ssl.MemoryBIO(), ssl.MemoryBIO()
         # A server name has no final dot, according to RFC 6066.
         self._session = context.wrap_bio(self._input, self._output, server_hostname=host.removesuffix("."))
 
+    @delay_forks()
     def decrypt(self, records: bytes) -> bytes:
         """Advances the handshake, and returns the plaintext of the complete records."""
         self._input.write(records)
@@ -30,8 +35,13 @@ class TLSLayer:
                 chunks.append(chunk)
         except ssl.SSLWantReadError:
             pass
+        except ssl.SSLError as error:
+            if getattr(error, "reason", None) in _PLAINTEXT_REASONS and not self.is_established:
+                raise ssl.SSLError("the server does not use TLS") from error
+            raise
         return b"".join(chunks)
 
+    @delay_forks()
     def encrypt(self, plaintext: bytes | bytearray) -> bytes:
         """Returns the records of plaintext, behind those that TLS itself has to send."""
         if plaintext:
