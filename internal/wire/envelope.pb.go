@@ -55,7 +55,9 @@ type Envelope struct {
 	// group_generation is that of the controller's Genesis. A node sends the highest that it knows.
 	GroupGeneration uint64 `protobuf:"varint,19,opt,name=group_generation,json=groupGeneration,proto3" json:"group_generation,omitempty"`
 	// summary accompanies register and report, unless the node's data directory is empty.
-	Summary       *ClusterSummary `protobuf:"bytes,20,opt,name=summary,proto3" json:"summary,omitempty"`
+	Summary *ClusterSummary `protobuf:"bytes,20,opt,name=summary,proto3" json:"summary,omitempty"`
+	// cluster_keys come from a peer that does not hear the controller.
+	ClusterKeys   []*ClusterKey `protobuf:"bytes,21,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *Envelope) GetSummary() *ClusterSummary {
 	return nil
 }
 
+func (x *Envelope) GetClusterKeys() []*ClusterKey {
+	if x != nil {
+		return x.ClusterKeys
+	}
+	return nil
+}
+
 // RelayedEnvelope is an encoded Envelope that a follower sends on to the node at address.
 type RelayedEnvelope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -350,7 +359,7 @@ var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x18internal/wire/peer.proto\x1a internal/wire/registration.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/restore.proto\"\xe9\a\n" +
+	"\x1cinternal/wire/envelope.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x18internal/wire/peer.proto\x1a internal/wire/registration.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xa6\b\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -377,7 +386,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\arestore\x18\x11 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12*\n" +
 	"\x11asks_for_registry\x18\x12 \x01(\bR\x0fasksForRegistry\x12)\n" +
 	"\x10group_generation\x18\x13 \x01(\x04R\x0fgroupGeneration\x126\n" +
-	"\asummary\x18\x14 \x01(\v2\x1c.epochkv.wire.ClusterSummaryR\asummaryJ\x05\bn\x10\xc8\x01\"E\n" +
+	"\asummary\x18\x14 \x01(\v2\x1c.epochkv.wire.ClusterSummaryR\asummary\x12;\n" +
+	"\fcluster_keys\x18\x15 \x03(\v2\x18.epochkv.wire.ClusterKeyR\vclusterKeysJ\x05\bn\x10\xc8\x01\"E\n" +
 	"\x0fRelayedEnvelope\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"\x8d\x01\n" +
@@ -414,6 +424,7 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*PeerRoute)(nil),       // 10: epochkv.wire.PeerRoute
 	(*RestoreState)(nil),    // 11: epochkv.wire.RestoreState
 	(*ClusterSummary)(nil),  // 12: epochkv.wire.ClusterSummary
+	(*ClusterKey)(nil),      // 13: epochkv.wire.ClusterKey
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	3,  // 0: epochkv.wire.Envelope.peer:type_name -> epochkv.wire.PeerMessage
@@ -428,11 +439,12 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 9: epochkv.wire.Envelope.relayed:type_name -> epochkv.wire.RelayedEnvelope
 	11, // 10: epochkv.wire.Envelope.restore:type_name -> epochkv.wire.RestoreState
 	12, // 11: epochkv.wire.Envelope.summary:type_name -> epochkv.wire.ClusterSummary
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 12: epochkv.wire.Envelope.cluster_keys:type_name -> epochkv.wire.ClusterKey
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -445,6 +457,7 @@ func file_internal_wire_envelope_proto_init() {
 	file_internal_wire_registration_proto_init()
 	file_internal_wire_report_proto_init()
 	file_internal_wire_restore_proto_init()
+	file_internal_wire_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -23,14 +23,16 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ClusterKey exists only in memory, and in the messages between nodes and the controller's leader.
+// ClusterKey exists only in memory, and in the messages among nodes and the controller's leader.
 type ClusterKey struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Secret []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
 	// age_ms is the time since its creation, by the monotonic clocks of those that have passed it on.
 	AgeMs uint64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// authorities holds the hashes of the roots whose members may know this key. Each process adds those that it trusts.
-	Authorities   [][]byte `protobuf:"bytes,4,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	Authorities [][]byte `protobuf:"bytes,4,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	// is_short_lived marks a key of cluster version 5, whose tickets last for minutes. It ends all earlier keys in that time.
+	IsShortLived  bool `protobuf:"varint,5,opt,name=is_short_lived,json=isShortLived,proto3" json:"is_short_lived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,16 +88,24 @@ func (x *ClusterKey) GetAuthorities() [][]byte {
 	return nil
 }
 
+func (x *ClusterKey) GetIsShortLived() bool {
+	if x != nil {
+		return x.IsShortLived
+	}
+	return false
+}
+
 var File_internal_wire_ticket_proto protoreflect.FileDescriptor
 
 const file_internal_wire_ticket_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/ticket.proto\x12\fepochkv.wire\"b\n" +
+	"\x1ainternal/wire/ticket.proto\x12\fepochkv.wire\"\x88\x01\n" +
 	"\n" +
 	"ClusterKey\x12\x1b\n" +
 	"\x06secret\x18\x02 \x01(\fB\x03\x80\x01\x01R\x06secret\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\x12 \n" +
-	"\vauthorities\x18\x04 \x03(\fR\vauthoritiesB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\vauthorities\x18\x04 \x03(\fR\vauthorities\x12$\n" +
+	"\x0eis_short_lived\x18\x05 \x01(\bR\fisShortLivedB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_ticket_proto_rawDescOnce sync.Once

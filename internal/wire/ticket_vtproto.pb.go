@@ -25,6 +25,7 @@ func (m *ClusterKey) CloneVT() *ClusterKey {
 	}
 	r := new(ClusterKey)
 	r.AgeMs = m.AgeMs
+	r.IsShortLived = m.IsShortLived
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -71,6 +72,9 @@ func (this *ClusterKey) EqualVT(that *ClusterKey) bool {
 			return false
 		}
 	}
+	if this.IsShortLived != that.IsShortLived {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -110,6 +114,16 @@ func (m *ClusterKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsShortLived {
+		i--
+		if m.IsShortLived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Authorities) > 0 {
 		for iNdEx := len(m.Authorities) - 1; iNdEx >= 0; iNdEx-- {
@@ -153,6 +167,9 @@ func (m *ClusterKey) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsShortLived {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -272,6 +289,26 @@ func (m *ClusterKey) UnmarshalVT(dAtA []byte) error {
 			m.Authorities = append(m.Authorities, make([]byte, postIndex-iNdEx))
 			copy(m.Authorities[len(m.Authorities)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShortLived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShortLived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -404,6 +441,26 @@ func (m *ClusterKey) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Authorities = append(m.Authorities, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShortLived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShortLived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
