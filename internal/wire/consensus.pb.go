@@ -229,8 +229,10 @@ type Genesis struct {
 	AwaitsRestore bool `protobuf:"varint,6,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
 	// group_generation is 0 at bootstrap. A recovery chooses a higher one, which replaces the earlier groups of the cluster.
 	GroupGeneration uint64 `protobuf:"varint,7,opt,name=group_generation,json=groupGeneration,proto3" json:"group_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// bootstrap_nonce is that of the GroupRequest that has created the cluster.
+	BootstrapNonce uint64 `protobuf:"fixed64,8,opt,name=bootstrap_nonce,json=bootstrapNonce,proto3" json:"bootstrap_nonce,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -308,6 +310,13 @@ func (x *Genesis) GetAwaitsRestore() bool {
 func (x *Genesis) GetGroupGeneration() uint64 {
 	if x != nil {
 		return x.GroupGeneration
+	}
+	return 0
+}
+
+func (x *Genesis) GetBootstrapNonce() uint64 {
+	if x != nil {
+		return x.BootstrapNonce
 	}
 	return 0
 }
@@ -1255,7 +1264,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x04 \x01(\bR\tisLearner\"\x9b\x02\n" +
+	"is_learner\x18\x04 \x01(\bR\tisLearner\"\xc4\x02\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1265,7 +1274,8 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x05group\x18\x04 \x01(\v2\x13.epochkv.wire.GroupR\x05group\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0eawaits_restore\x18\x06 \x01(\bR\rawaitsRestore\x12)\n" +
-	"\x10group_generation\x18\a \x01(\x04R\x0fgroupGeneration\"a\n" +
+	"\x10group_generation\x18\a \x01(\x04R\x0fgroupGeneration\x12'\n" +
+	"\x0fbootstrap_nonce\x18\b \x01(\x06R\x0ebootstrapNonce\"a\n" +
 	"\n" +
 	"Membership\x12/\n" +
 	"\agenesis\x18\x01 \x01(\v2\x15.epochkv.wire.GenesisR\agenesis\x12\x0e\n" +

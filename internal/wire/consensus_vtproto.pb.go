@@ -97,6 +97,7 @@ func (m *Genesis) CloneVT() *Genesis {
 	r.ClusterVersion = m.ClusterVersion
 	r.AwaitsRestore = m.AwaitsRestore
 	r.GroupGeneration = m.GroupGeneration
+	r.BootstrapNonce = m.BootstrapNonce
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -501,6 +502,9 @@ func (this *Genesis) EqualVT(that *Genesis) bool {
 		return false
 	}
 	if this.GroupGeneration != that.GroupGeneration {
+		return false
+	}
+	if this.BootstrapNonce != that.BootstrapNonce {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1127,6 +1131,12 @@ func (m *Genesis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BootstrapNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootstrapNonce))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.GroupGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupGeneration))
@@ -2133,6 +2143,9 @@ func (m *Genesis) SizeVT() (n int) {
 	if m.GroupGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupGeneration))
 	}
+	if m.BootstrapNonce != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3046,6 +3059,16 @@ func (m *Genesis) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootstrapNonce", wireType)
+			}
+			m.BootstrapNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BootstrapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5867,6 +5890,16 @@ func (m *Genesis) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootstrapNonce", wireType)
+			}
+			m.BootstrapNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BootstrapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

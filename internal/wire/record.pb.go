@@ -193,8 +193,12 @@ type CopyState struct {
 	// hash_mismatch_epoch is the epoch from whose owner the copy differed in its last comparison, or 0.
 	// Release 0.3.0 skips it.
 	HashMismatchEpoch uint64 `protobuf:"varint,11,opt,name=hash_mismatch_epoch,json=hashMismatchEpoch,proto3" json:"hash_mismatch_epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// copy_source, unless 0, is the only node from which the copy has taken stored entries above earlier_copied_index.
+	// Release 0.4.0 skips both.
+	CopySource         uint32 `protobuf:"varint,12,opt,name=copy_source,json=copySource,proto3" json:"copy_source,omitempty"`
+	EarlierCopiedIndex uint64 `protobuf:"varint,13,opt,name=earlier_copied_index,json=earlierCopiedIndex,proto3" json:"earlier_copied_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CopyState) Reset() {
@@ -304,6 +308,20 @@ func (x *CopyState) GetHashMismatchEpoch() uint64 {
 	return 0
 }
 
+func (x *CopyState) GetCopySource() uint32 {
+	if x != nil {
+		return x.CopySource
+	}
+	return 0
+}
+
+func (x *CopyState) GetEarlierCopiedIndex() uint64 {
+	if x != nil {
+		return x.EarlierCopiedIndex
+	}
+	return 0
+}
+
 var File_internal_wire_record_proto protoreflect.FileDescriptor
 
 const file_internal_wire_record_proto_rawDesc = "" +
@@ -321,7 +339,7 @@ const file_internal_wire_record_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"root_count\x18\x04 \x01(\rR\trootCount\x124\n" +
-	"\arestore\x18\x05 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\xc1\x03\n" +
+	"\arestore\x18\x05 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\x94\x04\n" +
 	"\tCopyState\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12%\n" +
 	"\x0epromised_epoch\x18\x02 \x01(\x04R\rpromisedEpoch\x12\x19\n" +
@@ -336,7 +354,10 @@ const file_internal_wire_record_proto_rawDesc = "" +
 	"\fcopied_index\x18\t \x01(\x04R\vcopiedIndex\x124\n" +
 	"\arecords\x18\n" +
 	" \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecords\x12.\n" +
-	"\x13hash_mismatch_epoch\x18\v \x01(\x04R\x11hashMismatchEpochB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\x13hash_mismatch_epoch\x18\v \x01(\x04R\x11hashMismatchEpoch\x12\x1f\n" +
+	"\vcopy_source\x18\f \x01(\rR\n" +
+	"copySource\x120\n" +
+	"\x14earlier_copied_index\x18\r \x01(\x04R\x12earlierCopiedIndexB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_record_proto_rawDescOnce sync.Once

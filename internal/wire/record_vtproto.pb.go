@@ -84,6 +84,8 @@ func (m *CopyState) CloneVT() *CopyState {
 	r.CopiedIndex = m.CopiedIndex
 	r.Records = m.Records.CloneVT()
 	r.HashMismatchEpoch = m.HashMismatchEpoch
+	r.CopySource = m.CopySource
+	r.EarlierCopiedIndex = m.EarlierCopiedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -205,6 +207,12 @@ func (this *CopyState) EqualVT(that *CopyState) bool {
 		return false
 	}
 	if this.HashMismatchEpoch != that.HashMismatchEpoch {
+		return false
+	}
+	if this.CopySource != that.CopySource {
+		return false
+	}
+	if this.EarlierCopiedIndex != that.EarlierCopiedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -388,6 +396,16 @@ func (m *CopyState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierCopiedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierCopiedIndex))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.CopySource != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopySource))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.HashMismatchEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HashMismatchEpoch))
 		i--
@@ -569,6 +587,12 @@ func (m *CopyState) SizeVT() (n int) {
 	}
 	if m.HashMismatchEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HashMismatchEpoch))
+	}
+	if m.CopySource != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopySource))
+	}
+	if m.EarlierCopiedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierCopiedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1218,6 +1242,44 @@ func (m *CopyState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HashMismatchEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopySource", wireType)
+			}
+			m.CopySource = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopySource |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCopiedIndex", wireType)
+			}
+			m.EarlierCopiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierCopiedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1896,6 +1958,44 @@ func (m *CopyState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HashMismatchEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopySource", wireType)
+			}
+			m.CopySource = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopySource |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCopiedIndex", wireType)
+			}
+			m.EarlierCopiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierCopiedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

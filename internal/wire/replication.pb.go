@@ -230,6 +230,8 @@ type AppendReply struct {
 	IsSuperseded bool `protobuf:"varint,8,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	// has_matched_hash is set in the first reply after the sender has found the owner's state_hash equal to its own.
 	HasMatchedHash bool `protobuf:"varint,9,opt,name=has_matched_hash,json=hasMatchedHash,proto3" json:"has_matched_hash,omitempty"`
+	// has_mismatched_hash is set instead if the two hashes have differed.
+	HasMismatchedHash bool `protobuf:"varint,14,opt,name=has_mismatched_hash,json=hasMismatchedHash,proto3" json:"has_mismatched_hash,omitempty"`
 	// A follower that lacks committed entries grants credits, which hold while no quorum needs it. 0 keeps the last value.
 	// window_bytes bounds this partition's unacknowledged entries.
 	WindowBytes uint64 `protobuf:"varint,110,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
@@ -328,6 +330,13 @@ func (x *AppendReply) GetIsSuperseded() bool {
 func (x *AppendReply) GetHasMatchedHash() bool {
 	if x != nil {
 		return x.HasMatchedHash
+	}
+	return false
+}
+
+func (x *AppendReply) GetHasMismatchedHash() bool {
+	if x != nil {
+		return x.HasMismatchedHash
 	}
 	return false
 }
@@ -678,7 +687,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"state_hash\x18\n" +
 	" \x01(\x06R\tstateHash\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x14\n" +
-	"\x05doubt\x18\f \x01(\x04R\x05doubt\"\xfb\x02\n" +
+	"\x05doubt\x18\f \x01(\x04R\x05doubt\"\xab\x03\n" +
 	"\vAppendReply\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -691,7 +700,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"hint_index\x18\x06 \x01(\x04R\thintIndex\x12%\n" +
 	"\x0eneeds_snapshot\x18\a \x01(\bR\rneedsSnapshot\x12#\n" +
 	"\ris_superseded\x18\b \x01(\bR\fisSuperseded\x12(\n" +
-	"\x10has_matched_hash\x18\t \x01(\bR\x0ehasMatchedHash\x12!\n" +
+	"\x10has_matched_hash\x18\t \x01(\bR\x0ehasMatchedHash\x12.\n" +
+	"\x13has_mismatched_hash\x18\x0e \x01(\bR\x11hasMismatchedHash\x12!\n" +
 	"\fwindow_bytes\x18n \x01(\x04R\vwindowBytes\x12#\n" +
 	"\rbacklog_bytes\x18o \x01(\x04R\fbacklogBytesJ\x05\bp\x10\xc8\x01\"\x9c\x01\n" +
 	"\x04Seal\x12\x1c\n" +

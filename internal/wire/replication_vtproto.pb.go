@@ -85,6 +85,7 @@ func (m *AppendReply) CloneVT() *AppendReply {
 	r.NeedsSnapshot = m.NeedsSnapshot
 	r.IsSuperseded = m.IsSuperseded
 	r.HasMatchedHash = m.HasMatchedHash
+	r.HasMismatchedHash = m.HasMismatchedHash
 	r.WindowBytes = m.WindowBytes
 	r.BacklogBytes = m.BacklogBytes
 	if len(m.unknownFields) > 0 {
@@ -291,6 +292,9 @@ func (this *AppendReply) EqualVT(that *AppendReply) bool {
 		return false
 	}
 	if this.HasMatchedHash != that.HasMatchedHash {
+		return false
+	}
+	if this.HasMismatchedHash != that.HasMismatchedHash {
 		return false
 	}
 	if this.WindowBytes != that.WindowBytes {
@@ -616,6 +620,16 @@ func (m *AppendReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.HasMismatchedHash {
+		i--
+		if m.HasMismatchedHash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.HasMatchedHash {
 		i--
@@ -1107,6 +1121,9 @@ func (m *AppendReply) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasMatchedHash {
+		n += 2
+	}
+	if m.HasMismatchedHash {
 		n += 2
 	}
 	if m.WindowBytes != 0 {
@@ -1796,6 +1813,26 @@ func (m *AppendReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMatchedHash = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMismatchedHash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMismatchedHash = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WindowBytes", wireType)
@@ -3118,6 +3155,26 @@ func (m *AppendReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasMatchedHash = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMismatchedHash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMismatchedHash = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WindowBytes", wireType)

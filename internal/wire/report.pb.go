@@ -718,8 +718,11 @@ type CopyReport struct {
 	MemoryBytes uint64 `protobuf:"varint,180,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// hash_mismatch_epoch is as in CopyState. Unlike has_hash_mismatch, it outlasts the promise of a later epoch.
 	HashMismatchEpoch uint64 `protobuf:"varint,34,opt,name=hash_mismatch_epoch,json=hashMismatchEpoch,proto3" json:"hash_mismatch_epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// copy_source and earlier_copied_index are as in CopyState. Only a copy with has_hash_mismatch sets them.
+	CopySource         uint32 `protobuf:"varint,44,opt,name=copy_source,json=copySource,proto3" json:"copy_source,omitempty"`
+	EarlierCopiedIndex uint64 `protobuf:"varint,45,opt,name=earlier_copied_index,json=earlierCopiedIndex,proto3" json:"earlier_copied_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
@@ -955,6 +958,20 @@ func (x *CopyReport) GetHashMismatchEpoch() uint64 {
 	return 0
 }
 
+func (x *CopyReport) GetCopySource() uint32 {
+	if x != nil {
+		return x.CopySource
+	}
+	return 0
+}
+
+func (x *CopyReport) GetEarlierCopiedIndex() uint64 {
+	if x != nil {
+		return x.EarlierCopiedIndex
+	}
+	return 0
+}
+
 var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
@@ -1027,7 +1044,7 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
 	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\x12/\n" +
 	"\x14lowest_mean_delay_us\x18\x05 \x01(\x04R\x11lowestMeanDelayUs\x121\n" +
-	"\x15highest_mean_delay_us\x18\x06 \x01(\x04R\x12highestMeanDelayUs\"\xaa\t\n" +
+	"\x15highest_mean_delay_us\x18\x06 \x01(\x04R\x12highestMeanDelayUs\"\xfd\t\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -1064,7 +1081,10 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x0elease_delay_ms\x18\x1e \x01(\x04R\fleaseDelayMs\x127\n" +
 	"\x18is_lease_delay_suspended\x18! \x01(\bR\x15isLeaseDelaySuspended\x12\"\n" +
 	"\fmemory_bytes\x18\xb4\x01 \x01(\x04R\vmemoryBytes\x12.\n" +
-	"\x13hash_mismatch_epoch\x18\" \x01(\x04R\x11hashMismatchEpoch*\xbe\x01\n" +
+	"\x13hash_mismatch_epoch\x18\" \x01(\x04R\x11hashMismatchEpoch\x12\x1f\n" +
+	"\vcopy_source\x18, \x01(\rR\n" +
+	"copySource\x120\n" +
+	"\x14earlier_copied_index\x18- \x01(\x04R\x12earlierCopiedIndex*\xbe\x01\n" +
 	"\n" +
 	"OwnerPhase\x12\x14\n" +
 	"\x10OWNER_PHASE_NONE\x10\x00\x12\x17\n" +

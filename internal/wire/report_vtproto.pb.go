@@ -228,6 +228,8 @@ func (m *CopyReport) CloneVT() *CopyReport {
 	r.IsLeaseDelaySuspended = m.IsLeaseDelaySuspended
 	r.MemoryBytes = m.MemoryBytes
 	r.HashMismatchEpoch = m.HashMismatchEpoch
+	r.CopySource = m.CopySource
+	r.EarlierCopiedIndex = m.EarlierCopiedIndex
 	if rhs := m.InSyncFollowers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -638,6 +640,12 @@ func (this *CopyReport) EqualVT(that *CopyReport) bool {
 		return false
 	}
 	if this.HashMismatchEpoch != that.HashMismatchEpoch {
+		return false
+	}
+	if this.CopySource != that.CopySource {
+		return false
+	}
+	if this.EarlierCopiedIndex != that.EarlierCopiedIndex {
 		return false
 	}
 	if this.MemoryBytes != that.MemoryBytes {
@@ -1267,6 +1275,20 @@ func (m *CopyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.EarlierCopiedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierCopiedIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.CopySource != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopySource))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.HashMismatchEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HashMismatchEpoch))
 		i--
@@ -1834,6 +1856,12 @@ func (m *CopyReport) SizeVT() (n int) {
 	}
 	if m.HashMismatchEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HashMismatchEpoch))
+	}
+	if m.CopySource != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopySource))
+	}
+	if m.EarlierCopiedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierCopiedIndex))
 	}
 	if m.MemoryBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryBytes))
@@ -4061,6 +4089,44 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HashMismatchEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopySource", wireType)
+			}
+			m.CopySource = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopySource |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCopiedIndex", wireType)
+			}
+			m.EarlierCopiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierCopiedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6328,6 +6394,44 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HashMismatchEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopySource", wireType)
+			}
+			m.CopySource = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopySource |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCopiedIndex", wireType)
+			}
+			m.EarlierCopiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierCopiedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
