@@ -684,7 +684,9 @@ type CopyReport struct {
 	// progress_count rises while an owner's epoch change or snapshot transfers advance.
 	ProgressCount uint64 `protobuf:"varint,9,opt,name=progress_count,json=progressCount,proto3" json:"progress_count,omitempty"`
 	// in_sync_followers are the reachable replicas and learners that are current and nearly in sync with this owner.
-	InSyncFollowers   []uint32 `protobuf:"varint,10,rep,packed,name=in_sync_followers,json=inSyncFollowers,proto3" json:"in_sync_followers,omitempty"`
+	InSyncFollowers []uint32 `protobuf:"varint,10,rep,packed,name=in_sync_followers,json=inSyncFollowers,proto3" json:"in_sync_followers,omitempty"`
+	// stuck_followers are the replicas and learners that this owner has sent several snapshots, none of which brought them in sync.
+	StuckFollowers    []uint32 `protobuf:"varint,55,rep,packed,name=stuck_followers,json=stuckFollowers,proto3" json:"stuck_followers,omitempty"`
 	LiveBytes         uint64   `protobuf:"varint,11,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	RecordCount       uint64   `protobuf:"varint,12,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	RequestsPerSecond uint64   `protobuf:"varint,13,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
@@ -821,6 +823,13 @@ func (x *CopyReport) GetProgressCount() uint64 {
 func (x *CopyReport) GetInSyncFollowers() []uint32 {
 	if x != nil {
 		return x.InSyncFollowers
+	}
+	return nil
+}
+
+func (x *CopyReport) GetStuckFollowers() []uint32 {
+	if x != nil {
+		return x.StuckFollowers
 	}
 	return nil
 }
@@ -1044,7 +1053,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
 	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\x12/\n" +
 	"\x14lowest_mean_delay_us\x18\x05 \x01(\x04R\x11lowestMeanDelayUs\x121\n" +
-	"\x15highest_mean_delay_us\x18\x06 \x01(\x04R\x12highestMeanDelayUs\"\xfd\t\n" +
+	"\x15highest_mean_delay_us\x18\x06 \x01(\x04R\x12highestMeanDelayUs\"\xa6\n" +
+	"\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -1060,7 +1070,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"ownerEpoch\x12%\n" +
 	"\x0eprogress_count\x18\t \x01(\x04R\rprogressCount\x12*\n" +
 	"\x11in_sync_followers\x18\n" +
-	" \x03(\rR\x0finSyncFollowers\x12\x1d\n" +
+	" \x03(\rR\x0finSyncFollowers\x12'\n" +
+	"\x0fstuck_followers\x187 \x03(\rR\x0estuckFollowers\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\v \x01(\x04R\tliveBytes\x12!\n" +
 	"\frecord_count\x18\f \x01(\x04R\vrecordCount\x12.\n" +
