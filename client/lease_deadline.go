@@ -96,7 +96,11 @@ func (l *Lease) checkDeadline() {
 		return
 	}
 	l.cancel(l.core.NewUnconfirmedError())
-	go l.Detach() // The mutex's holder has an earlier time, by which it may still accept a renewal.
+	go func() { // The mutex's holder has an earlier time, by which it may still accept a renewal.
+		d.lock()
+		defer d.unlock()
+		l.core.Expire()
+	}()
 }
 
 // leaseContext checks the clock in Err, so that a process that wakes from a pause does not depend on its timers.

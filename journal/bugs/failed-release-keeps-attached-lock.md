@@ -1,4 +1,4 @@
-# A failed release by token leaves an attached lock held
+# A failed release by token left an attached lock held
 
 ## Found by
 
@@ -6,17 +6,23 @@ An independent test of the clients, by a model.
 
 ## Symptom
 
-The handle has ended, and the key stays held until its session ends.
-Trigger: In Go, `ReleaseLease` or a `Commit` with a release fails, as in a cut. In Python and Java, a transaction with a release fails, also on a condition, and the block's exit then releases nothing.
+The handle had ended, and the key stayed held until its session ended. The trigger was a release by token, alone or in a transaction, that failed in a cut or on a condition.
+In Python and Java, the exit of the lock's block then released nothing.
 
 ## Cause
 
-The handle rightly ends when the request starts. Go's `leaseIndex.endReleased` does not call `releaseLater`, and Python's `__aexit__` and Java's `close` take an ended handle for a released lease.
+The handle rightly ends when the request starts. Only `Lease.Release` repeated a failure, and Python's `__aexit__` and Java's `close` took an ended handle for a released lease.
 
 ## Fix
 
-**Open.** Proposed: Repeat the release of each attached handle that a request has ended, until an answer shows the end of its lease.
+Each client keeps such a lease as an *orphan*, until an answer shows its end, the caller resumes it, or its session ends. After the lease's own TTL it releases the orphan, until that succeeds.
+A release at once would break a caller that repeats its transaction after a false condition. The TTL is the time that this caller has without a session too.
+The release holds back later calls on its key, so no resumption succeeds while it can still apply.
+
+The exit of a block releases an orphan at once, also one without a session. It does not while the transaction is unfinished, which the release would make fail.
+
+Two other paths had the same mistake. Go detached an attached handle whose deadline it saw pass while a renewal of the session succeeded. Java did not release after a transfer that the owner had rejected.
 
 ## Test
 
-`TestAttachedLockIsFreedAfterAFailedReleaseByToken`, `test_exit_releases_an_attached_lock_after_a_failed_transaction`, `KnownIssuesTest.closeReleasesAnAttachedLockAfterAFailedTransaction` are expected failures.
+The conformance case `failed-release`, `TestAttachedLockIsFreedAfterAFailedReleaseByToken`, `internal/clientcore/orphans_test.go`, `python/tests/test_orphans.py` and `OrphansTest`.

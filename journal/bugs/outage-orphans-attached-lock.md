@@ -1,4 +1,4 @@
-# A long outage leaves an attached lock without a handle
+# A long outage left an attached lock without a handle
 
 ## Found by
 
@@ -6,8 +6,8 @@ An independent test of sessions and of the native clients, by a model.
 
 ## Symptom
 
-The key stays held until its session ends, and a waiting `Lock` queues behind its own grant.
-Trigger: An acquisition in a session loses its answer, and the Go, Python or Java client is cut off for over 27 s, which its session survives. The default TTL does not.
+An acquisition in a session lost its answer, and the Go, Python or Java client was cut off for over 27 s, which its session survived.
+The key stayed held until the session ended, and a waiting `Lock` queued behind its own grant.
 
 ## Cause
 
@@ -15,8 +15,17 @@ On `OUTCOME_EXPIRED`, each client starts the acquisition again or stops its with
 
 ## Fix
 
-**Open.** Proposed: Store the request ID in the attached lease, or end the handle of the session when such an outcome has expired.
+From cluster version 5 on, an attached lease stores the hash of the request ID and the version of its acquisition or claim. An owner that has evicted the outcome answers a retry or a `RESOLVE` from that.
+`OUTCOME_EXPIRED` so implies that the request has left no attached lease, which is what all clients assume, those of 0.4.0 too. A grant to a waiter needs nothing, because it expires until its first renewal.
+
+Two designs in the clients were rejected unbuilt:
+
+- Ending the session is safe, but takes all its other locks after just the outage that its TTL was chosen to survive.
+- Reading the key, and releasing a lease that has this session and no handle, can give two holders. A transaction, a plain `AcquireLease`, a detached handle or another process can hold such a lease, and none renews it, so none would notice.
+
+It costs 9 to 18 bytes in each attached lease. At cluster version 4 the bug remains. For a shared key the owner examines at most 16,384 holders that are younger than the request, so that no attempt stalls it.
 
 ## Test
 
-`TestAttachedLockHasAHandleOrIsFreeAfterALongOutage`, `test_attached_lease_is_freed_after_its_outcome_has_expired` are expected failures. Java has none.
+`TestAttachedAcquisitionKeepsItsOutcomeWhileItsLeaseLasts`, `TestAttachedLockHasAHandleOrIsFreeAfterALongOutage`, and the conformance case `lost-attachment`.
+That case replaces a Python test whose proxy forged `OUTCOME_EXPIRED` for a lease that existed, which no owner answers any more.

@@ -1,4 +1,4 @@
-# An interrupted exit leaves a Python lease renewing itself
+# An interrupted exit left a Python lease renewing itself
 
 ## Found by
 
@@ -6,8 +6,7 @@ An independent test of the native clients, by a model.
 
 ## Symptom
 
-The lease stays held until its process ends.
-Trigger: A signal handler raises an exception in the first millisecond of the exit of a `with` block, and the process goes on.
+A signal handler raised an exception in the first millisecond of the exit of a `with` block, and the process went on. The lease stayed held until the process ended.
 
 ## Cause
 
@@ -15,8 +14,9 @@ Trigger: A signal handler raises an exception in the first millisecond of the ex
 
 ## Fix
 
-**Open.** Proposed: Let the job of `run_cleanup` finish in the background.
+After any exception that is not the package's own, the exit and `release` end the handle and release the lease in the background.
+Letting the job finish would not cover an exception before the job is queued. CPython can still raise one before the first statement of `__exit__`, as for every context manager that is written in Python.
 
 ## Test
 
-`test_interrupted_exit_ends_the_renewals` is an expected failure.
+`test_interrupted_release_frees_the_lease`.

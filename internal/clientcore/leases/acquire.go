@@ -70,6 +70,8 @@ type Acquisition struct {
 	refreshAt     time.Duration
 	// mayHaveHeld is true once the lease may have been granted, which others can have seen. Any failure is then unknown.
 	mayHaveHeld bool
+	// resumedOrphan is the former handle of the lease with options.Token, if its session was going to release that lease.
+	resumedOrphan *Lease
 	// cause is not nil once the Acquisition has failed. timer then bounds the wait for its withdrawal.
 	cause error
 	timer scheduler.Timer
@@ -86,6 +88,9 @@ func (m *Manager) Acquire(options LeaseOptions, onDone func(*Lease, calls.Result
 		a.options.SessionProof = session.sessionProof
 	}
 	if a.token = options.Token; a.token != 0 {
+		if found := m.orphans[leaseID{string(options.Key), a.token}]; found != nil {
+			a.resumedOrphan = found.lease
+		}
 		a.confirm()
 	} else {
 		a.request()
@@ -328,6 +333,9 @@ var ErrGrantEnded = errors.New("the lease may have been granted, and has ended")
 func (a *Acquisition) finish(lease *Lease, result calls.Result) {
 	a.manager.scheduler.StopTimer(&a.timer)
 	a.manager.scheduler.RemoveTask(a.taskID)
+	if former := a.resumedOrphan; former != nil && lease == nil {
+		former.addOrphan(former.ttl)
+	}
 	if a.mayHaveHeld && result.Err != nil && !errors.Is(result.Err, failure.ErrUnknown) {
 		result = calls.Result{Err: &failure.UnknownError{Cause: fmt.Errorf("%w; %w", result.Err, ErrGrantEnded)}}
 	}

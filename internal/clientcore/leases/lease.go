@@ -123,7 +123,7 @@ func (l *Lease) giveUp(request *api.Request, timeout time.Duration, onDone func(
 	request.IsOrdered = l.manager.OrdersWrites
 	return l.manager.calls.Do(request, timeout, func(result calls.Result) {
 		if result.Err != nil && !isLeaseGone(result.Err) {
-			l.session.releaseLater(l.newRequest(api.Operation_OPERATION_LEASE_RELEASE))
+			l.addOrphan(l.manager.scheduler.AddJitter(maxRetryDelay))
 		}
 		onDone(result)
 	})
@@ -213,3 +213,11 @@ func (l *Lease) end(cause error) {
 
 // Detach ends the handle with ErrClosed, and sends nothing. The lease lasts until its TTL or its session ends, or its token releases it.
 func (l *Lease) Detach() { l.endWith(failure.ErrClosed) }
+
+// Expire ends the handle, whose holder has seen its deadline pass, although a renewal may have succeeded meanwhile.
+func (l *Lease) Expire() {
+	if l.Err() == nil {
+		l.end(l.NewUnconfirmedError())
+		l.addOrphan(l.manager.scheduler.AddJitter(maxRetryDelay))
+	}
+}

@@ -14,22 +14,28 @@ import (
 // endReleased ends the handles whose leases request can free by their tokens. Its answer would come too late, because
 // the next holder's can precede it.
 func (x leaseIndex) endReleased(request *api.Request) (hasEnded bool) {
-	endHandle := func(operation api.Operation, key []byte, token uint64) {
-		if token == 0 || !api.IsRelease(operation) {
-			return
-		}
+	visitReleases(request, func(key []byte, token uint64) {
 		for _, lease := range x.findByToken(key, token) {
 			if cmp.Or(request.ClusterId, lease.clusterID) == lease.clusterID {
 				lease.endWith(failure.ErrLeaseReleased)
+				lease.addOrphan(lease.ttl) // Until then the caller can repeat request, as for a lease without a session.
 				hasEnded = true
 			}
 		}
-	}
-	endHandle(request.Operation, request.Key, request.Token)
-	for _, operation := range request.Transaction.GetOperations() {
-		endHandle(operation.Operation, operation.Key, operation.Token)
-	}
+	})
 	return hasEnded
+}
+
+// visitReleases calls visit for each lease that request can free by its token.
+func visitReleases(request *api.Request, visit func(key []byte, token uint64)) {
+	if request.Token != 0 && api.IsRelease(request.Operation) {
+		visit(request.Key, request.Token)
+	}
+	for _, operation := range request.Transaction.GetOperations() {
+		if operation.Token != 0 && api.IsRelease(operation.Operation) {
+			visit(operation.Key, operation.Token)
+		}
+	}
 }
 
 // observeAnswer ends the handles whose leases the owner's response to request shows as ended.

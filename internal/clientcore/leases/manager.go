@@ -28,13 +28,15 @@ type Manager struct {
 	calls     calls.Caller
 	owners    Owners
 	leases    leaseIndex
+	// orphans holds the attached leases whose handles have ended, and which may still exist.
+	orphans map[leaseID]*orphan
 	// endedRenewals wait for RecycleRenewals.
 	endedRenewals []*renewalCall
 }
 
 // New returns a Manager, which must observe all calls of caller.
 func New(scheduler *scheduler.Scheduler, caller calls.Caller, owners Owners) *Manager {
-	return &Manager{scheduler: scheduler, calls: caller, owners: owners, leases: leaseIndex{}}
+	return &Manager{scheduler: scheduler, calls: caller, owners: owners, leases: leaseIndex{}, orphans: map[leaseID]*orphan{}}
 }
 
 // CountKeys returns the number of keys that have a live handle.
@@ -42,6 +44,9 @@ func (m *Manager) CountKeys() int { return len(m.leases) }
 
 // ObserveStart ends the handles whose leases request can free.
 func (m *Manager) ObserveStart(request *api.Request) (hasEndedLease bool) {
+	if len(m.orphans) > 0 && request.Operation == api.Operation_OPERATION_LEASE_RENEW {
+		m.removeOrphan(request.Key, request.Token) // The caller has taken the lease over by its token.
+	}
 	return len(m.leases) > 0 && m.leases.endReleased(request)
 }
 
@@ -57,5 +62,8 @@ func (m *Manager) ObserveResponse(call *calls.Call, response *api.Response) {
 	if len(m.leases) > 0 {
 		m.leases.observeAnswer(call.Request, response)
 		m.leases.observeAbsences(call, response)
+	}
+	if len(m.orphans) > 0 && (response.Status == api.Status_STATUS_OK || response.Status == api.Status_STATUS_LEASE_LOST && call.Request.Transaction == nil) {
+		visitReleases(call.Request, m.removeOrphan)
 	}
 }

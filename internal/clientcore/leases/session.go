@@ -15,6 +15,8 @@ type attachment struct {
 	session  *Lease
 	index    int
 	attached []*Lease
+	// orphans holds those of the Manager's orphans that are attached to the session.
+	orphans map[*orphan]struct{}
 	// sessionProof is 0 unless the lease is a session.
 	sessionProof uint32
 }
@@ -37,6 +39,9 @@ func (l *Lease) endAttachments(cause error) {
 	}
 	for len(l.attached) > 0 {
 		l.attached[len(l.attached)-1].end(l.describeSessionEnd(cause))
+	}
+	for ended := range l.orphans {
+		ended.remove()
 	}
 }
 

@@ -73,6 +73,7 @@ func (e *Evaluator) acquire(request *api.Request, current *tailRecord, response 
 		e.resumeHandoff(request.Key)
 		return api.Status_STATUS_OK
 	}
+	e.recordAcquisition(request, &lease)
 	e.grant(&lease)
 	describeLease(&lease, response)
 	return api.Status_STATUS_OK

@@ -123,6 +123,12 @@ var storedKinds = map[string]func(*testOwner) storedKind{
 	"attached lease": func(o *testOwner) storedKind {
 		return acquireKind(o, attachToSession(newAcquisitionRequest(opAcquire, 0)))
 	},
+	"attached lease with a request ID": func(o *testOwner) storedKind {
+		token := o.call(attachToSession(newAcquisitionRequest(opAcquire, 0)), statusOK).Token
+		kind := newPutKind(token)
+		kind.tokenUses = []*api.Request{newKeyRequest(opRenew, token), newKeyRequest(opRelease, token), newTransferRequest(token)}
+		return kind
+	},
 	"session": func(o *testOwner) storedKind {
 		return acquireKind(o, &api.Request{Operation: opAcquire, Key: []byte(matrixKey), TtlMs: matrixTTLMs, IsSession: true})
 	},
@@ -227,7 +233,7 @@ func TestMatrixHasEverySpaceMarkAndFieldOfARecord(t *testing.T) {
 	for _, field := range fields {
 		expected = append(expected, field.Name)
 	}
-	for mark := records.Marks(1); mark <= records.MarkActor; mark <<= 1 {
+	for mark := records.Marks(1); mark <= records.MarkAcquisition; mark <<= 1 {
 		expected = append(expected, fmt.Sprint("mark ", mark))
 	}
 	for space := range 256 {

@@ -47,6 +47,9 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 		}
 	}
 	if seenVersion < e.store.evictionPoint || seenVersion > e.tailVersion {
+		if !isFirstAttempt && e.replayAcquisition(request, response) {
+			return
+		}
 		response.Status = api.Status_STATUS_OUTCOME_EXPIRED
 		response.Message = fmt.Sprintf("seen_version %d is not between the eviction point %d and the partition's version %d",
 			seenVersion, e.store.evictionPoint, e.store.version)

@@ -52,6 +52,7 @@ func (e *Evaluator) claim(request *api.Request, current *tailRecord, response *a
 	}
 	current.TTLMs = cmp.Or(request.TtlMs, current.TTLMs)
 	current.Extension = records.Extension{SessionKey: request.SessionKey, SessionToken: request.SessionToken}
+	e.recordAcquisition(request, &current.Record)
 	describeLease(&current.Record, response)
 	e.writeKeepingValue(&current.Record, api.EventType_EVENT_TYPE_RENEW)
 	return api.Status_STATUS_OK

@@ -52,6 +52,7 @@ var (
 
 // The longest cases come first.
 var testCases = []testCase{
+	{name: "lost-attachment", run: runLostAttachment, layout: plainLayout},
 	{name: "reconnect", run: runReconnect, layout: plainLayout},
 	{name: "isolation", run: runIsolation, layout: zoneLayout},
 	{name: "lost-renewal", run: runLostRenewal, layout: plainLayout},
@@ -65,6 +66,7 @@ var testCases = []testCase{
 	{name: "foreign-cluster", run: runForeignCluster, layout: plainLayout},
 	{name: "locks", run: runLocks, layout: plainLayout},
 	{name: "sessions", run: runSessions, layout: plainLayout},
+	{name: "failed-release", run: runFailedRelease, layout: plainLayout},
 	{name: "unknown-write", run: runUnknownWrite, layout: plainLayout},
 	{name: "window", run: runWindow, layout: plainLayout},
 	{name: "overload", run: runOverload, layout: plainLayout},

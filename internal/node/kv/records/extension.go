@@ -18,7 +18,15 @@ const (
 	MarkRevoked
 	// MarkActor means that Extension.Actor is encoded.
 	MarkActor
+	// MarkAcquisition means that Extension.Acquisition is encoded. It needs ids.ClusterVersion5.
+	MarkAcquisition
 )
+
+// Acquisition identifies the write that has attached a lease to its session.
+type Acquisition struct {
+	// RequestHash is the hash of the write's request ID, and Version its version.
+	RequestHash, Version uint64
+}
 
 // Extension holds the fields that most records lack. It is encoded only if one of its numbers is not 0.
 type Extension struct {
@@ -29,11 +37,12 @@ type Extension struct {
 	PermitCount, HolderCount uint32
 	Marks                    Marks
 	// Actor is the identity that has revoked the lease.
-	Actor []byte
+	Actor       []byte
+	Acquisition Acquisition
 }
 
 // maxExtensionBytes bounds an encoded Extension without its SessionKey and Actor.
-const maxExtensionBytes = 4*binary.MaxVarintLen32 + 2 + binary.MaxVarintLen64
+const maxExtensionBytes = 4*binary.MaxVarintLen32 + 2 + 2*binary.MaxVarintLen64 + numberBytes
 
 // HasExtension reports whether any field is set.
 func (x *Extension) HasExtension() bool {
@@ -47,6 +56,9 @@ func (x *Extension) encodeExtension(buffer []byte) []byte {
 	if buffer = codec.AppendBytes(buffer, x.SessionKey); x.Marks&MarkActor != 0 {
 		buffer = codec.AppendBytes(buffer, x.Actor)
 	}
+	if x.Marks&MarkAcquisition != 0 {
+		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, x.Acquisition.RequestHash), x.Acquisition.Version)
+	}
 	return buffer
 }
 
@@ -55,6 +67,9 @@ func (x *Extension) decodeExtension(reader *codec.Reader) {
 	x.SessionToken, x.SessionKey = reader.ReadUvarint(), reader.ReadBytes()
 	if x.Marks&MarkActor != 0 {
 		x.Actor = reader.ReadBytes()
+	}
+	if x.Marks&MarkAcquisition != 0 {
+		x.Acquisition = Acquisition{RequestHash: reader.ReadUint64(), Version: reader.ReadUvarint()}
 	}
 }
 

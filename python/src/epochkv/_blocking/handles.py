@@ -9,6 +9,7 @@ from typing import Generic, Self, TypeVar
 
 from .. import aio
 from .._entry import Entry, Event
+from .._errors import Error
 from ..aio._watch import Stream
 from .threads import CallbackThread, LoopThread
 
@@ -63,7 +64,13 @@ class Lease:
 
     def release(self, *, timeout: float | None = None) -> None:
         """Ends the handle, and then the lease if it still exists. timeout defaults to the client's."""
-        self._loop.run_cleanup(lambda: self._lease.release(timeout=timeout))
+        try:
+            self._loop.run_cleanup(lambda: self._lease.release(timeout=timeout))
+        except Error:
+            raise
+        except BaseException:  # The exception of a signal handler has cancelled the release, or has preceded it.
+            self._loop.call_soon(self._lease._abandon)
+            raise
 
     def transfer(self, successor: str, *, timeout: float | None = None) -> None:
         """Ends the handle, and then passes the lease to the holder named successor, which must claim it."""
@@ -73,8 +80,14 @@ class Lease:
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        if not self._loop.is_inherited:
-            self._loop.run_cleanup(lambda: self._lease.__aexit__(exception_type))
+        try:
+            if not self._loop.is_inherited:
+                self._loop.run_cleanup(lambda: self._lease.__aexit__(exception_type))
+        except Error:
+            raise
+        except BaseException:  # As in release.
+            self._loop.call_soon(self._lease._finish_interrupted_exit)
+            raise
 
 
 class Session(Lease):

@@ -28,6 +28,7 @@ from ._watch import LeaderObserver, Watch, start_watch
 # A longer wait is unlimited, because a request's timeout_ms has 32 bits.
 _MAX_WAIT_SECONDS = 40 * 24 * 3600
 _READER_PERMIT_COUNT = 2**32 - 1
+_RELEASES = (protocol.OPERATION_DELETE, protocol.OPERATION_LEASE_TRANSFER)
 _OWN_RELEASE = "its own client has sent a release with its token"
 
 
@@ -121,8 +122,10 @@ class Client:
     ) -> int:
         """Removes key and returns the version of the removal, or raises NotFoundError."""
         request = _build_write(protocol.OPERATION_DELETE, key, if_version, token, idempotency_key)
-        self._caller.handles.end_token(request.key, request.token, _OWN_RELEASE)
-        return await self._remove_key(request)
+        if token is None:
+            return await self._remove_key(request)
+        with self._caller.handles.track_release([(request.key, token)], _OWN_RELEASE):
+            return await self._remove_key(request)
 
     async def delete_prefix(self, prefix: str, *, allow_empty_prefix: bool = False) -> BulkResult:
         """Removes the plain keys that start with prefix, and leaves the leases. It is not atomic."""
@@ -145,12 +148,11 @@ class Client:
         reject_empty(idempotency_key=idempotency_key)
         (request, is_write), handles = transaction._build_request(), self._caller.handles
         operations = request.transaction.operations
-        for operation in operations:
-            if operation.operation in (protocol.OPERATION_DELETE, protocol.OPERATION_LEASE_TRANSFER):
-                handles.end_token(operation.key, operation.token, _OWN_RELEASE)
         if is_write:
             request.idempotency_key = encode_key(idempotency_key or "")
-            response = await self._caller.write_in_sessions(request, transaction._sessions)
+            lease_ids = [(write.key, write.token) for write in operations if write.operation in _RELEASES]
+            with handles.track_release(lease_ids, _OWN_RELEASE):
+                response = await self._caller.write_in_sessions(request, transaction._sessions)
         else:
             response = await self._caller.read(request)
         # A write's outcome can be a replay, which shows the keys as they were at its own version.
@@ -257,7 +259,8 @@ class Client:
         """Renews the lease with token, as from a transaction, and returns its handle. session must be the lease's."""
         require_arguments(token=token)
         request = _build_write(protocol.OPERATION_LEASE_RENEW, key, None, token, None)
-        return await Acquisition(self._caller, request, session, self._caller.timeout).acquire_lease()
+        with self._caller.handles.orphans.track_request([(request.key, token)]):
+            return await Acquisition(self._caller, request, session, self._caller.timeout).acquire_lease()
 
     async def campaign(
         self,
@@ -297,9 +300,9 @@ class Client:
         async def revoke_record(record: protocol.Record) -> None:
             request = Request(operation=protocol.OPERATION_LEASE_REVOKE, key=record.key, token=record.token)
             request.is_immediate = immediate
-            if immediate or not record.session_key:
-                self._caller.handles.end_token(record.key, record.token, "its own client has revoked it")
-            await self._remove_key(request)
+            lease_ids = [(record.key, record.token)] if immediate or not record.session_key else []
+            with self._caller.handles.track_release(lease_ids, "its own client has revoked it"):
+                await self._remove_key(request)
 
         filters = Request(key=encode_key(prefix), holder=encode_key(holder), keys_only=True, with_holders=True)
         filters.list_kind = request_pb2.LIST_KIND_LEASES

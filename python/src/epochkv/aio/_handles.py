@@ -3,12 +3,14 @@
 import asyncio
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING
 
 from .._clock import read_boot_time
 from .._native.engine import Engine
 from ..api import protocol_pb2 as protocol
+from ._orphans import LeaseID, Orphans
 
 if TYPE_CHECKING:
     from ._lease import Lease
@@ -30,6 +32,7 @@ class Handles:
         self.leases: dict[bytes, dict[int, list[Lease]]] = {}
         # Renewal times are rounded to a grid with this offset, so that the clients of a fleet are out of phase.
         self.phase = random.random()
+        self.orphans = Orphans(engine)
         self._engine = engine
         # All handles with one time share a timer.
         self._timers: dict[float, tuple[asyncio.TimerHandle, dict[Lease, None]]] = {}
@@ -68,9 +71,16 @@ class Handles:
             lease._end(reason)
 
     def end_token(self, key: bytes, token: int, reason: str) -> None:
-        for lease in self._copy_group(key, _EXCLUSIVE_GROUP_ID) + self._copy_group(key, token):
-            if lease.token == token:
+        for lease in self._list_by_token(key, token):
+            lease._end(reason)
+
+    def track_release(self, lease_ids: Sequence[LeaseID], reason: str) -> AbstractContextManager[None]:
+        """Ends the handles of the leases. The result must surround the request that frees those."""
+        for key, token in lease_ids:
+            for lease in self._list_by_token(key, token):
                 lease._end(reason)
+                self.orphans.add_lease(lease)
+        return self.orphans.track_request(lease_ids)
 
     def observe_grant(self, lease: "Lease") -> None:
         """Ends each exclusive handle of the key that a later grant has replaced, which can be lease itself."""
@@ -94,6 +104,10 @@ class Handles:
             if event.type in (protocol.EVENT_TYPE_RELEASE, protocol.EVENT_TYPE_EXPIRE):
                 self.end_token(record.key, record.token, f"the lease has ended at version {record.version}")
             self.observe_state(record.key, record.version, record.token)
+
+    def _list_by_token(self, key: bytes, token: int) -> list["Lease"]:
+        candidates = self._copy_group(key, _EXCLUSIVE_GROUP_ID) + self._copy_group(key, token)
+        return [lease for lease in candidates if lease.token == token]
 
     def _copy_group(self, key: bytes, group_id: int) -> list["Lease"]:
         return list(self.leases.get(key, {}).get(group_id, ()))

@@ -60,6 +60,7 @@ class Lease:
         # The first element ends the handle, and is None if the holder has ended it. A list needs no mutex.
         self._end_reasons: list[str | None] = []
         self._ended = asyncio.Event()
+        self._has_begun_release = False
         self._loss_callbacks: list[Callable[[], object]] = []
         # This and _renewal_time are on the clock that counts suspends. Handles sets it.
         self._timer_time = math.inf
@@ -137,7 +138,7 @@ class Lease:
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        if self.is_held():
+        if self.is_held() or self._caller.handles.orphans.needs_release(self):
             try:
                 await self.release()
             except Error as error:
@@ -150,10 +151,11 @@ class Lease:
 
     async def _give_up(self, request: Request, timeout: float | None) -> None:
         timeout = self._caller.timeout if timeout is None else check_timeout(timeout)
-        was_held = self.is_held()
+        was_held, self._has_begun_release = self.is_held(), True
         self._end_all_handles()
         try:
-            await self._caller.write(request, timeout)
+            with self._caller.handles.orphans.track_request([(self._key, self.token)]):
+                await self._caller.write(request, timeout)
         except LeaseLostError as error:
             if was_held:
                 self._end_reasons[0] = str(error)
@@ -167,6 +169,11 @@ class Lease:
         """Ends the handle, and releases the lease in the background."""
         self._end_all_handles()
         self._caller.engine.unresolved.give_back(self._key, self._cluster_id, 0, self.token)
+
+    def _finish_interrupted_exit(self) -> None:
+        """Leaves the lease of a handle that was detached, or has ended otherwise, before the exit of its block."""
+        if self.is_held() or self._has_begun_release:
+            self._abandon()
 
     def _end_all_handles(self) -> None:
         """Precedes a release. The client can have further handles of the lease, from resume_lease."""

@@ -29,6 +29,8 @@ final class Acquisition {
     private boolean mayHaveHeld;
     private EpochKvException failure;
     private boolean isDone;
+    /** The orphan that a resumption gives a new handle, or null. */
+    private Orphans.Orphan resumedOrphan;
 
     enum Kind {
         TRY_LOCK(Operation.LEASE_ACQUIRE), SESSION(Operation.LEASE_ACQUIRE), LOCK(Operation.LOCK_ENQUEUE),
@@ -59,6 +61,7 @@ final class Acquisition {
         token = existingToken;
         timer.set(timeout == 0 ? Clock.NEVER : loop.now + timeout);
         if (kind == Kind.RESUME) {
+            resumedOrphan = engine.leases.orphans.beginCall(key, token);
             confirmGrant();
         } else {
             requestLease();
@@ -183,7 +186,7 @@ final class Acquisition {
         } else if (options.session == null && loop.now - ended.firstAttemptAt > options.ttl / 2) {
             confirmGrant(); // Too little of the TTL is left to be useful.
         } else {
-            isDone = true;
+            markDone(true);
             timer.set(Clock.NEVER);
             successHandler.accept(new Lease(client, key, token, options, ended));
         }
@@ -255,8 +258,15 @@ final class Acquisition {
     private void reportFailure() {
         timer.set(Clock.NEVER);
         if (!isDone) {
-            isDone = true;
+            markDone(false);
             failureHandler.accept(mayHaveHeld ? failure.toUnknown() : failure);
+        }
+    }
+
+    private void markDone(boolean hasHandle) {
+        isDone = true;
+        if (resumedOrphan != null) {
+            resumedOrphan.endCall(hasHandle);
         }
     }
 }

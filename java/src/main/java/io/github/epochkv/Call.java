@@ -11,6 +11,8 @@ final class Call {
     State state = State.WAITING;
     long startedAt;
     boolean skipsBarriers;
+    /** The orphans that a success frees. */
+    List<Orphans.Orphan> releasedOrphans = List.of();
 
     /** The result: a successful response, or an error. */
     Response response;

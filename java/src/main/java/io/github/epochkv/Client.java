@@ -292,7 +292,7 @@ public final class Client implements AutoCloseable {
                 }
             });
         } else { // A release ends its handle even if it does not start.
-            engine.loop.execute(() -> engine.leases.observeStart(request));
+            engine.loop.execute(() -> engine.leases.observeUnsent(request));
         }
         return promise;
     }

@@ -76,7 +76,7 @@ final class Engine implements Pool.Listener {
         if (call.request.arguments.getSize() > Request.MAX_ARGUMENT_BYTES) {
             fail(call, ErrorCode.TOO_LARGE, call.request.arguments.getSize() + " bytes exceed the limit of a frame");
         } else {
-            leases.observeStart(call.request);
+            call.releasedOrphans = leases.observeStart(call.request);
             dispatch(call, false);
         }
     }
@@ -545,6 +545,9 @@ final class Engine implements Pool.Listener {
         call.error = error;
         calls.remove(call);
         call.supersededIds.forEach(supersededAttempts::remove);
+        for (Orphans.Orphan orphan : call.releasedOrphans) {
+            orphan.endCall(error == null || error.isLeaseGone() && call.request.steps.isEmpty());
+        }
         call.handler.accept(call);
     }
 

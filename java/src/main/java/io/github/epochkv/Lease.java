@@ -25,6 +25,8 @@ public final class Lease implements AutoCloseable {
     /** Is 0 unless the lease is a session. */
     final long sessionProof;
     final Client client;
+    /** Is true while each request that should have freed the lease has failed. {@link Orphans} sets it. */
+    volatile boolean needsRelease;
 
     private final Engine engine;
     private final String key;
@@ -155,25 +157,27 @@ public final class Lease implements AutoCloseable {
     }
 
     /**
-     * Releases the lease, and waits for the answer. It does nothing after a release or a transfer.
+     * Releases the lease, and waits for the answer. It does nothing after {@link #release} or {@link #transfer}, or after
+     * another request to free the lease, unless that has failed.
      *
      * @throws EpochKvException if the lease had been lost, so that the work may have overlapped with another holder's
      */
     @Override
     public void close() {
         EpochKvException cause = findEndCause();
-        if (isGivenUp.get() || cause != null && cause.getCode() == ErrorCode.LEASE_RELEASED) {
+        boolean hasEndedByRequest = cause != null && cause.getCode() == ErrorCode.LEASE_RELEASED;
+        if (isGivenUp.get() || hasEndedByRequest && !needsRelease) {
             return;
         }
         CompletableFuture<Void> released = release();
-        if (cause != null) {
+        if (cause != null && !hasEndedByRequest) {
             checkValid();
         }
         try {
             released.join();
         } catch (CompletionException e) {
             // The handle was valid to its end. Unless the lease has been revoked, it is free now or expires by itself.
-            if (e.getCause() instanceof EpochKvException error && error.isLeaseGone()) {
+            if (!hasEndedByRequest && e.getCause() instanceof EpochKvException error && error.isLeaseGone()) {
                 throw createError(ErrorCode.LEASE_LOST).copyWithStackTrace();
             }
         }
@@ -199,6 +203,18 @@ public final class Lease implements AutoCloseable {
         }
     }
 
+    /** Precedes a request that frees the lease by its token. Only the event loop may call it. */
+    void endByRequest() {
+        end(createError(ErrorCode.LEASE_RELEASED));
+        if (!isGivenUp.get()) {
+            engine.leases.orphans.add(this, options.ttl);
+        }
+    }
+
+    boolean hasLiveSession() {
+        return deadlineOwner != this && deadlineOwner.isValid();
+    }
+
     /** Ends the handle, and leaves the lease. Any thread may call it. */
     void detach() {
         EpochKvException cause = recordEnd(createError(ErrorCode.CLOSED));
@@ -208,7 +224,10 @@ public final class Lease implements AutoCloseable {
     /** Precedes a release by another client, whose requests this one does not see. Any thread may call it. */
     void endAsReleased() {
         recordEnd(createError(ErrorCode.LEASE_RELEASED));
-        engine.loop.execute(() -> engine.leases.observeStart(createRequest(Operation.LEASE_RELEASE)));
+        engine.loop.execute(() -> {
+            engine.leases.observeUnsent(createRequest(Operation.LEASE_RELEASE));
+            needsRelease = false; // The other client's request may be unfinished.
+        });
     }
 
     /** Returns the reason for the end of the handle, or null if it is valid. */
@@ -233,7 +252,7 @@ public final class Lease implements AutoCloseable {
         return options.ttl - options.ttl / 100 - 5 * Clock.MILLISECOND;
     }
 
-    private Request createRequest(Operation operation) {
+    Request createRequest(Operation operation) {
         Request request = new Request(operation, key);
         request.clusterId = clusterId;
         request.token = token;
@@ -261,8 +280,8 @@ public final class Lease implements AutoCloseable {
             } else {
                 promise.fail(call.error);
             }
-            if (!call.hasOutcome()) {
-                engine.leases.giveBackLater(key, clusterId, token, 0, options);
+            if (call.error != null && !call.error.isLeaseGone() && hasLiveSession()) {
+                engine.leases.orphans.add(this, Clock.addJitter(Orphans.RELEASE_RETRY_DELAY));
             }
         });
         return promise;

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The live handles of a client. It ends those whose leases a request gives up, or an answer shows as ended. */
 final class LeaseTable {
     private static final int RENEWAL_GROUP_SIZE = 64;
-    private static final long RELEASE_RETRY_DELAY = 512 * Clock.MILLISECOND;
     private static final long EXCLUSIVE_GROUP_ID = 0;
+
+    final Orphans orphans;
 
     private final Engine engine;
     /** The handles of each key, in groups by {@link #getGroupId}. */
@@ -20,6 +22,7 @@ final class LeaseTable {
 
     LeaseTable(Engine engine) {
         this.engine = engine;
+        orphans = new Orphans(engine);
     }
 
     void add(Lease lease) {
@@ -49,16 +52,35 @@ final class LeaseTable {
         return latestTime - (latestTime + phase) % interval;
     }
 
-    /** Ends the handles that request can free. Its answer would come too late, because the next holder's can precede it. */
-    void observeStart(Request request) {
+    /**
+     * Ends the handles that request can free. Its answer would come too late, because the next holder's can precede it.
+     * Returns the orphans among those leases, each of which needs {@link Orphans.Orphan#endCall}.
+     */
+    List<Orphans.Orphan> observeStart(Request request) {
+        List<Orphans.Orphan> released = List.of();
         if (request.operation.isRelease()) {
-            endHandle(request, request.key, request.token, ErrorCode.LEASE_RELEASED);
+            released = beginRelease(request, request.key, request.token, released);
         }
         for (Transaction.Step step : request.steps) {
             if (step.operation() != null && step.operation().isRelease()) {
-                endHandle(request, step.key(), step.token(), ErrorCode.LEASE_RELEASED);
+                released = beginRelease(request, step.key(), step.token(), released);
             }
         }
+        return released;
+    }
+
+    /** Is {@link #observeStart} for a request that this client does not send. */
+    void observeUnsent(Request request) {
+        observeStart(request).forEach(orphan -> orphan.endCall(false));
+    }
+
+    /** Returns released with the orphan of the lease, if it has one. */
+    private List<Orphans.Orphan> beginRelease(Request request, String key, long token, List<Orphans.Orphan> released) {
+        for (Lease lease : findHandles(request, key, token)) {
+            lease.endByRequest();
+        }
+        Orphans.Orphan orphan = orphans.beginCall(key, token);
+        return orphan == null ? released : Stream.concat(released.stream(), Stream.of(orphan)).toList();
     }
 
     void observeOutcome(Request request, Response response) {
@@ -67,7 +89,7 @@ final class LeaseTable {
         }
         Entry entry = response.entry;
         if (response.status == Status.LEASE_LOST || response.status == Status.OK && response.isReplayOfEndedLease()) {
-            endHandle(request, request.key, request.token, ErrorCode.LEASE_LOST);
+            endAsLost(request, request.key, request.token);
         } else if (request.operation == Operation.GET) {
             observeState(request.key, response.status == Status.OK ? entry.version : response.commitVersion, entry.token);
         } else if (response.status == Status.LEASE_HELD) {
@@ -75,11 +97,11 @@ final class LeaseTable {
         }
         for (long index : response.failedTokenConditions) {
             Transaction.Step condition = request.steps.get((int) index);
-            endHandle(request, condition.key(), condition.token(), ErrorCode.LEASE_LOST);
+            endAsLost(request, condition.key(), condition.token());
         }
         for (Event event : response.events) {
             if (event.type() == Event.Type.RELEASE || event.type() == Event.Type.EXPIRE) {
-                endHandle(request, event.entry().key, event.entry().token, ErrorCode.LEASE_LOST);
+                endAsLost(request, event.entry().key, event.entry().token);
             }
             observeState(event.entry().key, event.entry().version, event.entry().token);
         }
@@ -96,7 +118,7 @@ final class LeaseTable {
         request.arguments.putNumber(Request.TICKET, ticket);
         Call call = new Call(request, engine.loop.now + options.ttl, ended -> {
             handler.accept(ended);
-            if (!ended.hasOutcome()) {
+            if (ended.error != null && !ended.error.isLeaseGone()) {
                 giveBackLater(key, clusterId, token, ticket, options);
             }
         });
@@ -105,10 +127,10 @@ final class LeaseTable {
     }
 
     /** Follows a failure to free a lease. */
-    void giveBackLater(String key, long clusterId, long token, long ticket, LeaseOptions options) {
+    private void giveBackLater(String key, long clusterId, long token, long ticket, LeaseOptions options) {
         if (options.session != null && options.session.isValid()) {
             engine.loop.createTimer(() -> giveBack(key, clusterId, token, ticket, options, ended -> { }))
-                    .set(engine.loop.now + Clock.addJitter(RELEASE_RETRY_DELAY));
+                    .set(engine.loop.now + Clock.addJitter(Orphans.RELEASE_RETRY_DELAY));
         }
     }
 
@@ -121,14 +143,15 @@ final class LeaseTable {
         return leasesByKey.getOrDefault(key, Map.of()).getOrDefault(groupId, List.of());
     }
 
-    private void endHandle(Request request, String key, long token, ErrorCode code) {
-        List<Lease> candidates = new ArrayList<>(getGroup(key, EXCLUSIVE_GROUP_ID));
-        candidates.addAll(getGroup(key, token));
-        for (Lease lease : candidates) {
-            if (lease.getToken() == token && (request.clusterId == 0 || request.clusterId == lease.clusterId)) {
-                lease.end(lease.createError(code));
-            }
-        }
+    private List<Lease> findHandles(Request request, String key, long token) {
+        List<Lease> handles = new ArrayList<>(getGroup(key, EXCLUSIVE_GROUP_ID));
+        handles.addAll(getGroup(key, token));
+        handles.removeIf(lease -> lease.getToken() != token || request.clusterId != 0 && request.clusterId != lease.clusterId);
+        return handles;
+    }
+
+    private void endAsLost(Request request, String key, long token) {
+        findHandles(request, key, token).forEach(lease -> lease.end(lease.createError(ErrorCode.LEASE_LOST)));
     }
 
     /** Ends the exclusive handles that began before version and lack token, which key had at version. */

@@ -13,7 +13,6 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/routing"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -102,13 +101,12 @@ func TestAttachedLockHasAHandleOrIsFreeAfterALongOutage(t *testing.T) {
 	t.Parallel()
 	for name, waits := range map[string]bool{"Lock": true, "TryLock": false} {
 		t.Run(name, func(t *testing.T) {
-			loseAttachedGrant(t, xfail.Mark(t).Errorf, 40*time.Second, waits)
+			loseAttachedGrant(t, t.Errorf, 40*time.Second, waits)
 		})
 	}
 }
 
 func TestAttachedLockIsFreedAfterAFailedReleaseByToken(t *testing.T) {
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		s.config.clientCount = 0
 		s.startCluster()
@@ -120,7 +118,7 @@ func TestAttachedLockIsFreedAfterAFailedReleaseByToken(t *testing.T) {
 		release := &api.Request{Operation: api.Operation_OPERATION_LEASE_RELEASE, Key: []byte(attachedKey), Token: lease.Token()}
 		s.require(c.call(release, time.Second).Err != nil, "the release has succeeded in a cut")
 		if !s.isFreedWithin(attachedKey, 2*s.config.leaseTTL) && lease.Err() != nil && session.Err() == nil {
-			issue.Errorf("the key is held %v after the cut, although its handle has ended with %q", s.now-healedAt, lease.Err())
+			t.Errorf("the key is held %v after the cut, although its handle has ended with %q", s.now-healedAt, lease.Err())
 		}
 	})
 }
