@@ -17,8 +17,6 @@ const (
 	// minReportedDelay is the least excess delay that a report lists.
 	minReportedDelay = 5 * time.Millisecond
 	minQueueDelay    = 20 * time.Millisecond
-	// A baseline forgets a round trip after one or two baselinePeriods, so a lasting change of a route becomes normal.
-	baselinePeriod = time.Hour
 	// maxLossGap is the longest gap in the heartbeats' sequence that counts as loss. A longer one is an outage.
 	maxLossGap = 4
 )
@@ -87,26 +85,6 @@ func (q *linkQuality) getFloor() (floor time.Duration) {
 }
 
 func minNonzero(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cmp.Or(b, a)) }
-
-// baselineTable holds the shortest round trip to each zone. A link has the baseline of its peer's zone, so one that is
-// slow from its first message on is recognized too. A peer without a zone has the baseline 0.
-type baselineTable struct {
-	present, previous map[string]time.Duration
-	periodEndsAt      time.Duration
-}
-
-func (t *baselineTable) observe(p *peer, now time.Duration) {
-	if now >= t.periodEndsAt {
-		*t = baselineTable{map[string]time.Duration{}, t.present, now + baselinePeriod}
-	}
-	if zone := p.info.GetZone(); zone != "" {
-		t.present[zone] = minNonzero(t.present[zone], p.timer.quality.shortestRoundTrips[0])
-	}
-}
-
-func (t *baselineTable) get(p *peer) time.Duration {
-	return minNonzero(t.present[p.info.GetZone()], t.previous[p.info.GetZone()])
-}
 
 // dropMonitor follows the kernel's count of the datagrams that a full receive buffer has dropped.
 type dropMonitor struct {

@@ -113,11 +113,12 @@ func (m *delayMonitor) tick(peers []*peer, requestCount uint64, now time.Duratio
 	m.intervalEndsAt = now.Truncate(delayInterval) + delayInterval
 	excessDelays := make([]time.Duration, 0, len(peers))
 	reachableCount := 0
+	m.baselines.update(peers, now)
 	for _, p := range peers {
 		if p.isReachable {
 			reachableCount++
 		}
-		if m.baselines.observe(p, now); p.timer.longestRoundTrip > 0 {
+		if p.timer.longestRoundTrip > 0 {
 			excessDelays = append(excessDelays, p.timer.longestRoundTrip-m.baselines.get(p))
 		}
 	}

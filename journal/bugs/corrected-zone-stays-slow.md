@@ -15,8 +15,9 @@ Trigger: Zones are regions, and a node has run for seconds with the `--zone` of 
 
 ## Fix
 
-**Open.** Proposed: Keep each peer's minimum with its zone, and discard it when that changes.
+The table keeps each peer's minimum with the zone under which it was measured, and derives the zones' baselines from those in each interval. A change of the zone discards the minimum.
+So does the end of the peer's monitoring, because an operator can also replace the mislabeled node instead of restarting it. The last peer of a zone is the exception: without its minimum, a zone that returns with slow links would set its own baseline.
 
 ## Test
 
-`TestPeerWithACorrectedZoneLeavesNoBaselineBehind` is an expected failure.
+`TestPeerWithACorrectedZoneLeavesNoBaselineBehind` and `TestOnlyTheLastPeerOfAZoneLeavesItsBaselineBehind`.
