@@ -24,7 +24,11 @@ var (
 	ErrUnsafeToStop  = errors.New("not safe to stop")
 )
 
+// errSeveralControllerMembers is a rejection that no state of the cluster ends.
+var errSeveralControllerMembers = errors.New("the controller survives the loss of only one member's disk")
+
 // WaitUntilSafeToStop repeats CheckSafeToStop until it succeeds, through controller outages too.
+// It fails at once if names has more than one controller member.
 func (c *Client) WaitUntilSafeToStop(ctx context.Context, names []string, wait Wait) error {
 	return repeatStopCheck(ctx, wait, func() error { return c.CheckSafeToStop(ctx, names, wait.CallTimeout) })
 }
@@ -33,7 +37,8 @@ func repeatStopCheck(ctx context.Context, wait Wait, check func() error) error {
 	lastProgress := ""
 	for {
 		err := check()
-		if _, isRejected := errors.AsType[*RejectedError](err); isRejected || err == nil || errors.Is(err, ErrUnknownMember) {
+		if _, isRejected := errors.AsType[*RejectedError](err); isRejected || err == nil ||
+			errors.Is(err, ErrUnknownMember) || errors.Is(err, errSeveralControllerMembers) {
 			return err
 		}
 		if err.Error() != lastProgress && wait.OnProgress != nil {
@@ -134,6 +139,14 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 			s.stoppingAddresses = append(s.stoppingAddresses, nodes[name].Address)
 		}
 	}
+	if len(stoppingControllers) > 1 {
+		// A command that commits after the check can be on those members and on only one other.
+		return fmt.Errorf("%w: %w: stop %s one at a time, for example with `epochkv safe-to-stop --wait %s`",
+			ErrUnsafeToStop, errSeveralControllerMembers, strings.Join(stoppingControllers, " and "),
+			strings.Join(slices.DeleteFunc(slices.Clone(s.names), func(name string) bool {
+				return slices.Contains(stoppingControllers[1:], name)
+			}), " "))
+	}
 	if s.mapProblem != nil && len(stoppingNodes) > 0 {
 		return fmt.Errorf("%w: %s", ErrUnsafeToStop, s.mapProblem.Description)
 	}
@@ -155,13 +168,7 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 		}
 		return nil
 	}
-	err := s.checkGroup(ctx, group)
-	if err == nil && len(stoppingControllers) > 1 {
-		// A command that commits after the check can be on those members and on only one other.
-		return fmt.Errorf("%w: the controller survives the loss of only one member's disk: stop %s one at a time",
-			ErrUnsafeToStop, strings.Join(stoppingControllers, " and "))
-	}
-	return err
+	return s.checkGroup(ctx, group)
 }
 
 // confirmMap sets unconfirmedName unless new reports show that the map lists every copy of the stopping nodes. A controller

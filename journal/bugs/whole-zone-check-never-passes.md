@@ -15,8 +15,9 @@ Trigger: The controller has five members, and the zone has two of them.
 
 ## Fix
 
-**Open.** Proposed: Make that rejection final.
+The rejection of two controller members comes before the other checks, and ends a wait with exit status 3. Its message has the command for the zone without its second member.
+Omitting that member silently was rejected: a script would then stop the whole zone after a check that has not covered it.
 
 ## Test
 
-`TestWaitForAZoneWithTwoOfFiveControllerMembersEnds` is an expected failure.
+`TestWaitForAZoneWithTwoOfFiveControllerMembersEnds`.

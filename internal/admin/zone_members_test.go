@@ -2,16 +2,16 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
 func TestWaitForAZoneWithTwoOfFiveControllerMembersEnds(t *testing.T) {
 	t.Parallel()
-	issue := xfail.Mark(t)
 	reply := newHealthyReply()
 	for _, node := range reply.Nodes {
 		node.Zone = node.Name
@@ -33,7 +33,11 @@ func TestWaitForAZoneWithTwoOfFiveControllerMembersEnds(t *testing.T) {
 	// The cluster is healthy and never changes, so a wait that goes on after its first check never ends.
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	if _, err := client.WaitUntilZoneIsSafeToStop(ctx, "n2", nil, Wait{OnProgress: func(string) { cancel() }}); ctx.Err() != nil {
-		issue.Errorf("the wait goes on after %q, expected a success or a final error", err)
+	_, err := client.WaitUntilZoneIsSafeToStop(ctx, "n2", nil, Wait{OnProgress: func(string) { cancel() }})
+	if ctx.Err() != nil {
+		t.Errorf("the wait goes on after %q, expected a final error", err)
+	}
+	if expected := "`epochkv safe-to-stop --wait c2 n2`"; !errors.Is(err, ErrUnsafeToStop) || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error %v, expected ErrUnsafeToStop with %s", err, expected)
 	}
 }
