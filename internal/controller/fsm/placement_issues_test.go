@@ -11,7 +11,6 @@ import (
 )
 
 func TestSecondRepairInAZoneUsesItsWorkingNode(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newCluster(t, clusterShape{nodeCount: 9, rackCount: 1, zoneCount: 3, partitionCount: 18})
 	nodes := c.listZone("z0")
 	nodes[0].kill()
@@ -20,12 +19,11 @@ func TestSecondRepairInAZoneUsesItsWorkingNode(t *testing.T) {
 	}
 	nodes[1].kill()
 	if c.run(2 * time.Minute); !c.hasOneCopyInEachZone() {
-		issue.Errorf("%s holds %d of the 18 copies of its zone, expected all", nodes[2].name, len(nodes[2].copies))
+		t.Errorf("%s holds %d of the 18 copies of its zone, expected all", nodes[2].name, len(nodes[2].copies))
 	}
 }
 
 func TestSecondReplacementOfAZonesOnlyNodeGetsItsCopies(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 1, zoneCount: 3, partitionCount: 6})
 	replaceNode := func(failed *modelNode) *modelNode {
 		failed.kill()
@@ -37,7 +35,7 @@ func TestSecondReplacementOfAZonesOnlyNodeGetsItsCopies(t *testing.T) {
 	first := replaceNode(c.listZone("z0")[0])
 	c.waitUntilHealthy(0)
 	if second := replaceNode(first); len(second.copies) != 6 {
-		issue.Errorf("the second replacement holds %d copies after 2 minutes, expected 6", len(second.copies))
+		t.Errorf("the second replacement holds %d copies after 2 minutes, expected 6", len(second.copies))
 	}
 }
 
@@ -175,7 +173,6 @@ func TestPartitionServesIfTheLearnerAndAMemberFailAfterTheSealOfAMove(t *testing
 }
 
 func TestHealthyNodeKeepsItsPartitionsBesideSlowNodesInTwoZones(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newCluster(t, clusterShape{nodeCount: 6, rackCount: 1, zoneCount: 3, partitionCount: 48})
 	for _, n := range c.nodes {
 		n.setSpeed(fast, 1000)
@@ -188,7 +185,7 @@ func TestHealthyNodeKeepsItsPartitionsBesideSlowNodesInTwoZones(t *testing.T) {
 	}
 	for _, n := range c.nodes[2:] {
 		if len(n.listOwned()) == 0 {
-			issue.Errorf("the healthy %s of %s owns no partition", n.name, n.zone)
+			t.Errorf("the healthy %s of %s owns no partition", n.name, n.zone)
 		}
 	}
 }

@@ -137,3 +137,30 @@ func TestOverloadedNodeIsNotSlowAmongSaturatedPeers(t *testing.T) {
 	c.nodes[0].setSpeed(&wire.Responsiveness{SustainedDelayUs: 400_000, PeakDelayUs: 450_000, IsOverloaded: true}, 15_000)
 	c.expectNoEpochChange(time.Minute)
 }
+
+func TestFailedNodesWithoutCopiesDoNotHideASlowNode(t *testing.T) {
+	c := newCluster(t, clusterShape{nodeCount: 9, rackCount: 9, partitionCount: 18})
+	for _, n := range c.nodes {
+		n.setSpeed(fast, 1000)
+	}
+	for _, n := range c.nodes[6:] {
+		n.kill()
+		c.run(time.Minute)
+	}
+	c.waitUntilHealthy(0)
+	c.nodes[0].setSpeed(delayed, 1000)
+	c.nodes[0].waitForOwnedCount(2*time.Second, 0)
+}
+
+func TestNodesWithLossyLinksInTwoZonesAreMarkedAlone(t *testing.T) {
+	c := newCluster(t, clusterShape{nodeCount: 6, rackCount: 1, zoneCount: 3, partitionCount: 48})
+	for index, n := range c.nodes[:2] {
+		c.degradeLinks([]*modelNode{n}, c.nodes[index+1:], lossyLink)
+	}
+	c.run(10 * time.Second)
+	for index, n := range c.nodes {
+		if isSlow := c.leader.leader.health.GetHealth(c.leader.NodesByName[n.name]).IsSlow; isSlow != (index < 2) {
+			t.Errorf("IsSlow of %s is %t, expected it only for n1 and n2", n.name, isSlow)
+		}
+	}
+}

@@ -111,3 +111,12 @@ func TestZoneThatLosesOnlyInboundPacketsHandsOver(t *testing.T) {
 		t.Errorf("z0 owns %d partitions, expected none", c.countOwnedIn("z0"))
 	}
 }
+
+func TestZoneWhoseDisksStallIsDown(t *testing.T) {
+	c := newZonedCluster(t)
+	for _, n := range c.listZone("z0") {
+		n.isStalled = true
+	}
+	c.run(5 * time.Second)
+	c.expectProblem("zone_down", "disks")
+}

@@ -34,7 +34,7 @@ func (s *statusReporter) addZoneProblems(list *problemList, zones []*wire.ZoneSt
 		switch zone.State {
 		case "down":
 			list.add(nil, "zone_down", fmt.Sprintf("zone %s is down", zone.Name), fmt.Sprintf(
-				"restore its power or network; after %v, the other zones rebuild its copies while they have CPU time, up to %.0f%% of their quotas",
+				"restore its power, network or disks; after %v, the other zones rebuild its copies while they have CPU time, up to %.0f%% of their quotas",
 				s.health.GetRepairDelay(), 100*health.BackgroundQuotaShare))
 		case "slow":
 			list.add(nil, "zone_slow", fmt.Sprintf("zone %s is slow, loses packets or is cut from another zone, and hands over its partitions", zone.Name),

@@ -29,6 +29,8 @@ type attribution struct {
 	meanRate float64
 	// zonePairs counts the links between two zones, under both orders of their names.
 	zonePairs map[[2]string]linkCount
+	// isOutlierInZone holds the nodes whose bad links are no evidence against another node, or against a zone.
+	isOutlierInZone map[*state.Node]bool
 }
 
 // AttributeLinkFaults marks the nodes as slow to which bad links have pointed for SilenceTimeout. It returns the newly marked ones.
@@ -44,6 +46,7 @@ func (h *View) AttributeLinkFaults() (marked []*state.Node) {
 	} else {
 		h.BadLinks.Start(now)
 		a := &attribution{View: h, meanRate: h.getMeanRequestRate(), zonePairs: map[[2]string]linkCount{}}
+		a.findOutliersInZones(suspects)
 		for _, n := range suspects {
 			if a.isNodeAtFault(n) {
 				symptoms[n] = "its links are slow or lose packets"
@@ -54,7 +57,7 @@ func (h *View) AttributeLinkFaults() (marked []*state.Node) {
 			for _, n := range h.ListZone(zone) {
 				symptoms[n] = "the links of its zone " + zone + " are slow, cut or lose packets"
 			}
-		} else if 3*len(symptoms) > len(h.Nodes)-h.RemovedCount {
+		} else if 3*len(symptoms) > h.CountNodesInService() {
 			clear(symptoms)
 		}
 	}
@@ -110,6 +113,37 @@ func (a *attribution) isExplainedByLoad(n, peer *state.Node) bool {
 	return !a.GetHealth(n).IsSlow && !a.GetHealth(peer).IsSlow && (isLoaded(n) || isLoaded(peer))
 }
 
+func (a *attribution) isLinkBad(n, peer *state.Node) bool {
+	link := a.GetLink(n, peer)
+	return link == LinkDown || link == LinkDegraded && !a.isExplainedByLoad(n, peer)
+}
+
+func (a *attribution) countLinks(n *state.Node) (links linkCount) {
+	for _, peer := range a.listReportingPeers(n) {
+		links = links.add(a.isLinkBad(n, peer))
+	}
+	return links
+}
+
+// findOutliersInZones selects the suspects whose links are all bad, while at least half of their zone's nodes have mostly good ones.
+func (a *attribution) findOutliersInZones(suspects []*state.Node) {
+	a.isOutlierInZone = map[*state.Node]bool{}
+	isSoundByZone := map[string]bool{}
+	for _, n := range suspects {
+		zone := n.Info.Zone
+		if links := a.countLinks(n); zone == "" || links.total < 2 || links.bad < links.total {
+			continue
+		}
+		if _, isKnown := isSoundByZone[zone]; !isKnown {
+			isSoundByZone[zone] = !a.holdsForMostOf(zone, func(other *state.Node) bool {
+				links := a.countLinks(other)
+				return !a.HasRecentReport(other) || 2*links.bad >= links.total
+			})
+		}
+		a.isOutlierInZone[n] = isSoundByZone[zone]
+	}
+}
+
 // isNodeAtFault reports whether most links of n are degraded or lose its packets, while
 // two thirds of the other links of those peers are up.
 // A link that is down needs no attribution: it concerns only the partitions that use it.
@@ -121,7 +155,7 @@ func (a *attribution) isNodeAtFault(n *state.Node) bool {
 			continue
 		}
 		for _, other := range a.listReportingPeers(peer) {
-			if other != n {
+			if other != n && !a.isOutlierInZone[other] && !a.isOutlierInZone[peer] {
 				others = others.add(a.GetLink(peer, other) != LinkUp || isLossy(a.findLinkReport(peer, other)))
 			}
 		}
@@ -140,9 +174,9 @@ func (a *attribution) findZoneAtFault() string {
 		nodeCounts[n.Info.Zone]++
 		nodeCount++
 		for _, peer := range a.listReportingPeers(n) {
-			if pair := [2]string{n.Info.Zone, peer.Info.Zone}; pair[1] != pair[0] && pair[1] != "" {
-				link := a.GetLink(n, peer)
-				a.zonePairs[pair] = a.zonePairs[pair].add(link == LinkDown || link == LinkDegraded && !a.isExplainedByLoad(n, peer))
+			if pair := [2]string{n.Info.Zone, peer.Info.Zone}; pair[1] != pair[0] && pair[1] != "" &&
+				!a.isOutlierInZone[n] && !a.isOutlierInZone[peer] {
+				a.zonePairs[pair] = a.zonePairs[pair].add(a.isLinkBad(n, peer))
 			}
 		}
 	}

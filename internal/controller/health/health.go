@@ -243,11 +243,18 @@ func (h *View) IsReportedUnreachable(n *state.Node) bool {
 	return hasReportingPeer
 }
 
+// IsInService reports whether n belongs in a majority or a share of the nodes. A silent node without a copy does not:
+// it can have failed long ago.
+func (h *View) IsInService(n *state.Node) bool {
+	return !n.Info.IsRemoved && (len(n.Partitions) > 0 || !h.IsSilent(n))
+}
+
+// CountNodesInService counts the nodes for which IsInService holds.
+func (h *View) CountNodesInService() int { return state.CountFunc(h.Nodes, h.IsInService) }
+
 // HasMassFailure reports whether so many nodes are silent that a network fault is the likelier cause.
-// A silent node without a copy does not count: it can have failed long ago.
 func (h *View) HasMassFailure() bool {
-	silentCount := state.CountFunc(h.Nodes, func(n *state.Node) bool { return !n.Info.IsRemoved && len(n.Partitions) > 0 && h.IsSilent(n) })
-	return 3*silentCount > len(h.Nodes)-state.CountFunc(h.Nodes, h.IsSilent)+silentCount
+	return 3*state.CountFunc(h.Nodes, func(n *state.Node) bool { return h.IsInService(n) && h.IsSilent(n) }) > h.CountNodesInService()
 }
 
 // GetRepairDelay returns the time for which a member may be missing before it is replaced.

@@ -78,7 +78,7 @@ func (h *View) findUsualMeanDelay() time.Duration {
 			delays = append(delays, h.getHighestMeanDelay(n))
 		}
 	}
-	count := (2*(len(h.Nodes)-h.RemovedCount) + 2) / 3
+	count := (2*h.CountNodesInService() + 2) / 3
 	if count == 0 || len(delays) < count || h.AreMostNodesSaturated() {
 		return 0
 	}
@@ -88,11 +88,11 @@ func (h *View) findUsualMeanDelay() time.Duration {
 
 // listMeanDelayOutliers returns the worst nodes whose mean delay has no other explanation, as far as the others can bear their load.
 func (h *View) listMeanDelayOutliers() (outliers []*state.Node) {
-	meanRate, maxCount := h.getMeanRequestRate(), float64(len(h.Nodes)-h.RemovedCount)/relievedNodeDivisor
+	meanRate, maxCount := h.getMeanRequestRate(), float64(h.CountNodesInService())/relievedNodeDivisor
 	for _, n := range h.Nodes {
 		health := h.GetHealth(n)
 		switch {
-		case n.Info.IsRemoved:
+		case !h.IsInService(n):
 		case health.IsSlow || !h.HasRecentReport(n):
 			maxCount--
 		case h.exceedsUsualMeanDelay(h.GetLowestMeanDelay(n), meanDelayRatio) && meanRate >= h.policy.BusyRequestRate/minRateDivisor &&

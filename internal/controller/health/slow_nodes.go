@@ -153,7 +153,7 @@ func (h *View) isOutlier(n *state.Node) bool {
 			fastCount, totalRate = fastCount+1, totalRate+h.getRequestRate(other)
 		}
 	}
-	if 3*fastCount < 2*(len(h.Nodes)-h.RemovedCount) {
+	if 3*fastCount < 2*h.CountNodesInService() {
 		return false
 	}
 	meanRate := totalRate / float64(fastCount)

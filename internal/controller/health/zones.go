@@ -27,9 +27,9 @@ func (h *View) ListZone(zone string) (nodes []*state.Node) {
 	return nodes
 }
 
-// holdsForMostOf ignores the nodes whose drain has ended, unless zone has no others.
+// holdsForMostOf ignores the nodes that are out of service or whose drain has ended, unless zone has no others.
 func (h *View) holdsForMostOf(zone string, condition func(*state.Node) bool) bool {
-	nodes := slices.DeleteFunc(h.ListZone(zone), func(n *state.Node) bool { return n.IsDraining && len(n.Partitions) == 0 })
+	nodes := slices.DeleteFunc(h.ListZone(zone), func(n *state.Node) bool { return !h.IsInService(n) || n.IsDraining && len(n.Partitions) == 0 })
 	if len(nodes) == 0 {
 		nodes = h.ListZone(zone)
 	}
@@ -43,7 +43,7 @@ func (h *View) IsZoneSlow(zone string) bool {
 
 // IsZoneDown reports whether most nodes of zone do not work.
 func (h *View) IsZoneDown(zone string) bool {
-	return h.holdsForMostOf(zone, func(n *state.Node) bool { return h.IsSilent(n) || h.IsReportedUnreachable(n) })
+	return h.holdsForMostOf(zone, func(n *state.Node) bool { return h.IsSilent(n) || h.IsStalled(n) || h.IsReportedUnreachable(n) })
 }
 
 // ListImpairedZones returns the zones that are down or slow, and hold a copy.

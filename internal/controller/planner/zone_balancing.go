@@ -66,7 +66,7 @@ func (c *planning) isReturning(zone string) bool {
 	for _, n := range nodes {
 		ownerCount += c.GetPlanning(n).OwnerCount
 	}
-	return 4*ownerCount*(len(c.Nodes)-c.RemovedCount) < 3*c.Partitions.Len()*len(nodes)
+	return 4*ownerCount*c.health.CountNodesInService() < 3*c.Partitions.Len()*state.CountFunc(nodes, c.health.IsInService)
 }
 
 // reducePeers starts exchanges of copies in a cluster with zones whose nodes are all calm, and returns false if there is none.
