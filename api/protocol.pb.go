@@ -85,7 +85,7 @@ const (
 	// SHORTEN_LEASE_DELAY makes the partition's lease delay end within lease_delay_ms. It needs the administrator role.
 	Operation_OPERATION_SHORTEN_LEASE_DELAY Operation = 25
 	// MARK_PREFIX counts as a write of each of the partition's keys with the prefix in key, for requests with is_ordered.
-	// It changes no key, and needs the administrator role.
+	// It changes no key, and needs write access to the prefix.
 	Operation_OPERATION_MARK_PREFIX Operation = 26
 	// START_LEASE_DELAY starts a lease delay that an accepted loss has suspended. Its sender has revoked every session since
 	// the partition had after_version. It gets CONDITION_FAILED if the loss is later, and needs the administrator role.

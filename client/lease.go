@@ -17,7 +17,7 @@ import (
 
 // LeaseOptions describes the lease behind a lock. Every field is optional.
 type LeaseOptions struct {
-	// Holder names the holder to others. It grants nothing: the token does. The default is "hostname:pid".
+	// Holder names the holder to others. It grants nothing but the claim of a transfer. The default is "hostname:pid".
 	Holder string
 	// TTL is the time for which the lease outlives its last renewal. The default is api.DefaultTTL.
 	TTL time.Duration
@@ -193,7 +193,7 @@ func (l *Lease) IsShared() bool { return l.core.IsShared() }
 func (l *Lease) ClusterID() uint64 { return l.core.ClusterID() }
 
 // Context returns a context that is cancelled when the lease ends, before anyone else can acquire it unless an
-// administrator revokes it with Immediately. After a suspend of the machine, that takes up to 40 ms.
+// administrator revokes it with Immediately, or another client ends it with its token. After a suspend of the machine, that takes up to 40 ms.
 // Its context.Cause is the result of Err.
 func (l *Lease) Context() context.Context { return leaseContext{l.ctx, l} }
 
