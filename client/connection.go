@@ -122,9 +122,13 @@ func (c *connection) fail(err error) {
 	d := c.link.driver
 	d.lock()
 	defer d.unlock()
-	if c.link.connection == c {
-		c.link.connection = nil
-		d.paths.HandleConnectionFailure(&c.link.path, c.socket != nil && !isDenied, err, d.now)
+	if c.link.connection != c {
+		return
+	}
+	if c.link.connection = nil; isDenied {
+		d.paths.HandleDenial(&c.link.path, err, d.now)
+	} else {
+		d.paths.HandleConnectionFailure(&c.link.path, c.socket != nil, err, d.now)
 	}
 }
 

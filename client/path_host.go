@@ -80,6 +80,10 @@ func (h pathHost) ReportFailure(p *datagram.Path, mayHaveSent bool, cause error)
 	h.core.HandleLinkFailure(p.Address, mayHaveSent, cause)
 }
 
+func (h pathHost) ReportUndelivered(p *datagram.Path, callIDs []uint64, mayHaveSent bool, cause error, retryDelay time.Duration) {
+	h.core.HandleUndelivered(p.Address, callIDs, mayHaveSent, cause, retryDelay)
+}
+
 // IsSeenVersionProbe implements datagram.ProbeHost.
 func (h pathHost) IsSeenVersionProbe(callID uint64) bool {
 	return h.core.FindCall(callID).IsSeenVersionProbe()

@@ -21,6 +21,12 @@ func (c *Core) HandleLinkFailure(address string, mayHaveSent bool, cause error) 
 	c.watches.HandleLinkFailure(address)
 }
 
+// HandleUndelivered is HandleLinkFailure for only the requests with callIDs: address answers packets, but those have needed
+// a connection, which has failed before its greeting. Further ones fail at once for retryDelay.
+func (c *Core) HandleUndelivered(address string, callIDs []uint64, mayHaveSent bool, cause error, retryDelay time.Duration) {
+	c.router.HandleUndelivered(address, callIDs, mayHaveSent, cause, retryDelay)
+}
+
 // CloseUnusedConnections closes the connections that owe no response and have been idle for their timeout.
 func (c *Core) CloseUnusedConnections() { c.router.CloseUnusedConnections() }
 

@@ -15,11 +15,12 @@ Trigger: The tenant is at `--max-client-connections`, and the client starts a wa
 
 ## Fix
 
-**Open.** Proposed: End only the attempts on the connection, and delay only the calls that need one.
+A connection that fails before its greeting, beside a session that answers, ends only the requests that were queued on it. For 2 to 3 s, plus twice the dial's duration, the transport
+rejects further requests that need a connection without a dial. The core does not suspect the node. It marks those calls, and sends them through one relay for all of that owner's partitions.
 
-The transport alone cannot do that. If it kept the session and answered the connection's requests with `OVERLOADED`, the core would no longer learn that the node is full,
-and would stop relaying those calls through another node. So the core needs a state in which only the calls for a connection take a relay. Neither was built.
+Only the transport knows which requests need a connection, since that depends on its window and on the sizes of recent responses. So each such call first tries its owner, which costs it a backoff of 2 to 4 ms.
+A predicate in the core would have missed the large reads. A rejected certificate still ends the session.
 
 ## Test
 
-`TestRejectedConnectionLeavesTheSession` is an expected failure.
+`TestRejectedConnectionLeavesTheSession` and `TestDeniedConnectionEndsTheSession`.

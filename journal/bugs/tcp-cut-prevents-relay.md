@@ -15,8 +15,9 @@ The answer to a ping over UDP clears the suspicion from the failed dial, so `see
 
 ## Fix
 
-**Open.** Proposed: Let only a response on a connection clear a failed dial, and relay the requests that need one.
+[That of the rejected connection](rejected-connection-ends-session.md): a failed dial beside a working session sends only the calls that need a connection through a relay.
+If packets are dropped, one dial in about 11 s waits for its timeout of 3 s, and so do the calls that start meanwhile.
 
 ## Test
 
-`TestListUsesARelayIfOnlyPacketsReachItsOwner` is an expected failure.
+`TestListUsesARelayIfOnlyPacketsReachItsOwner`, whose mock now reports the failure as the transport does.

@@ -116,6 +116,8 @@ type progress struct {
 	redirectDeadline time.Duration
 	// isOutdated is true if a REDIRECT has advanced the after_version of the call beyond that of its attempt.
 	isOutdated bool
+	// needsConnection is true once an attempt has lacked one beside a working session.
+	needsConnection bool
 	// target and dueAt describe the current attempt. dueAt is its send time plus its wait_ms.
 	target       *pool.Peer
 	dueAt        time.Duration

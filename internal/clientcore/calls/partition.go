@@ -110,6 +110,14 @@ func (e routedCalls) EndAttempts(target *pool.Peer, mayHaveSent bool, cause erro
 	}
 }
 
+func (e routedCalls) RelayAttempt(callID uint64, mayHaveSent bool, cause error) {
+	if call := e.FindCall(callID); call != nil {
+		e.endAttempt(call, mayHaveSent)
+		call.lastError, call.needsConnection = cause, true
+		e.backOff(call)
+	}
+}
+
 // RejectAttempt precedes the end of the connection, which then leaves the attempt in no doubt.
 func (e routedCalls) RejectAttempt(response *api.Response, cause error) {
 	if call := e.FindCall(response.CallId); call != nil {

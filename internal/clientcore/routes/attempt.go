@@ -18,6 +18,8 @@ type Attempt struct {
 	Target *pool.Peer
 	// DueAt is the send time, plus the wait_ms.
 	DueAt time.Duration
+	// NeedsConnection is true if SelectConnectable has chosen Target.
+	NeedsConnection bool
 }
 
 // Address sets the routing fields of request, and returns the node that gets it: target, or a replica for a read.
@@ -84,6 +86,9 @@ func (r *Router) HandleRedirect(sent Attempt, response *api.Response) {
 // that its target no longer has it. Otherwise it may only be slow, and a second one would queue behind it.
 func (r *Router) IsLost(sent Attempt) bool {
 	target := r.SelectTarget(sent.Route)
+	if sent.NeedsConnection && !target.IsSuspected() && !sent.Target.IsSuspected() {
+		target = sent.Target
+	}
 	return !target.IsSuspected() && (target != sent.Target || sent.DueAt < r.pool.IsolationEndedAt || target.IsLost(sent.DueAt))
 }
 

@@ -40,6 +40,8 @@ type Calls interface {
 	VisitTargets(visit func(*pool.Peer))
 	// EndAttempts follows the end of the connection to target.
 	EndAttempts(target *pool.Peer, mayHaveSent bool, cause error)
+	// RelayAttempt ends the attempt with callID, if there is one, which has lacked a connection. The call then needs one.
+	RelayAttempt(callID uint64, mayHaveSent bool, cause error)
 	// RejectAttempt ends the attempt, if there is one, that the wrong server has answered with response.
 	RejectAttempt(response *api.Response, cause error)
 	// RememberProbe takes a PROBE of the Router, whose outcome shows that a path works.
@@ -121,6 +123,9 @@ type node struct {
 	// busyAt is the last time at which CloseUnusedConnections found that the node owes a response.
 	busyAt        time.Duration
 	idleDoublings int
+	// Until unconnectableUntil, the node answers packets and accepts no connection. connectionRelay takes the calls that need one.
+	unconnectableUntil time.Duration
+	connectionRelay    *pool.Peer
 }
 
 func (r *Router) getNode(peer *pool.Peer) *node {

@@ -41,6 +41,10 @@ func (c *datagramClient) SendFrames(*datagram.Path, []byte)                   {}
 func (c *datagramClient) CloseConnection(*datagram.Path)                      {}
 func (c *datagramClient) ReportFailure(_ *datagram.Path, _ bool, cause error) { c.failure = cause }
 
+func (c *datagramClient) ReportUndelivered(_ *datagram.Path, _ []uint64, _ bool, cause error, _ time.Duration) {
+	c.failure = cause
+}
+
 // startDatagramClient starts a server with a cluster key, and returns a client with its ticket.
 func startDatagramClient(t *testing.T) *datagramClient {
 	if eventLoopCount == 0 {

@@ -114,6 +114,10 @@ func (h *clientPaths) ReportFailure(p *datagram.Path, mayHaveSent bool, cause er
 	h.owner.session.HandleLinkFailure(p.Address, mayHaveSent, cause)
 }
 
+func (h *clientPaths) ReportUndelivered(p *datagram.Path, callIDs []uint64, mayHaveSent bool, cause error, retryDelay time.Duration) {
+	h.owner.session.HandleUndelivered(p.Address, callIDs, mayHaveSent, cause, retryDelay)
+}
+
 // IsSeenVersionProbe implements datagram.ProbeHost.
 func (h *clientPaths) IsSeenVersionProbe(callID uint64) bool {
 	return h.owner.session.FindCall(callID).IsSeenVersionProbe()

@@ -68,7 +68,8 @@ type Path struct {
 	hasSent bool
 
 	joinState
-	connection connectionState
+	connection  connectionState
+	dialFailure dialFailure
 	// needsConnection lasts from the evidence that UDP does not reach this node until the next accept.
 	needsConnection bool
 	// probeAt is the time before which silence causes no further probe.
@@ -146,6 +147,9 @@ func (c *Client) QueueRequest(p *Path, request *api.Request, now time.Duration) 
 	}
 	size, requestLane := request.SizeVT(), getLane(request)
 	if !suitsPacket(request) || frame.HeaderBytes+size > maxRequestBytes || !p.hasRoom(request, requestLane, now) {
+		if c.rejectRequest(p, request.CallId, now) {
+			return true
+		}
 		c.useConnection(p, request, now)
 		p.connection.isLasting = p.connection.isLasting || request.Operation != api.Operation_OPERATION_PING
 		return false

@@ -62,6 +62,7 @@ type testCluster struct {
 	responses []*api.Response
 	// failures holds mayHaveSent of each link failure.
 	failures                                            []bool
+	undelivered                                         []uint64
 	handshakeCount, joinedCount, connectionRequestCount int
 }
 
@@ -111,6 +112,10 @@ func (c *testCluster) CloseConnection(p *Path) { p.Value.(*testNode).handshakeAt
 
 func (c *testCluster) ReportFailure(_ *Path, mayHaveSent bool, _ error) {
 	c.failures = append(c.failures, mayHaveSent)
+}
+
+func (c *testCluster) ReportUndelivered(_ *Path, callIDs []uint64, _ bool, _ error, _ time.Duration) {
+	c.undelivered = append(c.undelivered, callIDs...)
 }
 
 // queue reports whether request waits for a packet.

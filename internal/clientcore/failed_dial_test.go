@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // packetOnlyHost reaches node a only in packets, which carry no LIST.
@@ -17,22 +16,19 @@ func (h packetOnlyHost) Send(address string, request *api.Request) {
 		h.harness.Send(address, request)
 		return
 	}
-	h.Schedule(roundTrip, func() { h.core.HandleLinkFailure(address, false, errors.New("connection refused")) })
+	callIDs := []uint64{request.CallId}
+	h.Schedule(roundTrip, func() {
+		h.core.HandleUndelivered(address, callIDs, false, errors.New("connection refused"), time.Second)
+	})
 }
 
 func TestListUsesARelayIfOnlyPacketsReachItsOwner(t *testing.T) {
-	issue := xfail.Mark(t)
-	listWithoutTCP := func(isUDPBlocked bool) error {
+	for _, dead := range []string{"", "a", "b"} {
 		h := newHarness(t, 1, Config{})
 		h.warmUp()
-		h.host, h.Dead["a"] = packetOnlyHost{h}, isUDPBlocked
+		h.host, h.Dead[dead] = packetOnlyHost{h}, true
 		request := newList("k")
 		request.Partition = 1
-		return h.wait(h.start(request, 15*time.Second)).Err
-	}
-	expectError(t, listWithoutTCP(true), nil)
-	if err := listWithoutTCP(false); err != nil {
-		expectError(t, err, ErrUnavailable)
-		issue.Errorf("the list has failed with %q, expected that a replica forwards it", err)
+		expectError(t, h.wait(h.start(request, 5*time.Second)).Err, nil)
 	}
 }
