@@ -108,7 +108,7 @@ func New(config Config) (*Client, error) {
 	own := &identity{}
 	dialer := transport.Dialer{
 		TLS: own.observeHandshakes(config.TLS), UserTimeout: dialTimeout, ConnectTimeout: connectTimeout,
-		Resumption: &transport.Resumption{}, SourceIP: config.SourceIP, WantsTicket: !config.TCPOnly,
+		SourceIP: config.SourceIP, WantsTicket: !config.TCPOnly,
 		Rotation: &transport.Rotation{}, ConnectLocally: config.ConnectLocally,
 	}
 	c := &Client{

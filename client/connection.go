@@ -33,8 +33,7 @@ type connection struct {
 	// link has this connection until it has failed or has been closed.
 	link *link
 	// cancel closes the connection.
-	cancel          context.CancelFunc
-	skipsResumption bool
+	cancel context.CancelFunc
 	// ticket, if not nil, replaces the TLS handshake.
 	ticket *api.Ticket
 	// socket is set once the dial has succeeded.
@@ -60,9 +59,6 @@ func (c *connection) dial(ctx context.Context, handshakeDelay time.Duration) (*t
 	defer cancel()
 	dialer := d.dialer
 	dialer.Ticket, dialer.OmitsHello = c.ticket, true
-	if c.skipsResumption {
-		dialer.Resumption = nil
-	}
 	dialer.OnConnect = func() {
 		d.lock()
 		if c.link.connection == c && d.paths.HandleConnected(path, d.now) {

@@ -39,9 +39,8 @@ type driver struct {
 	// now is sampled when the mutex is taken.
 	now time.Duration
 	// paths decides how the requests of links travel.
-	paths     *datagram.Client
-	links     map[string]*link
-	hasDialed bool
+	paths *datagram.Client
+	links map[string]*link
 	// issuer is nil unless paths has a ticket from a verified node.
 	issuer *issuerCheck
 	// datagramSockets holds the sockets for IPv4 and IPv6.

@@ -40,8 +40,6 @@ func (h pathHost) Connect(p *datagram.Path, ticket *api.Ticket, handshakeDelay t
 	c.output.Pacer, c.output.SendDelay = &c.pacer, &latency.ClientSend
 	c.output.AddMessage(h.dialer.NewHello())
 	c.link.connection = c
-	// The first connection is usually the last, and then needs no session.
-	c.skipsResumption, h.hasDialed = !h.hasDialed && h.dialer.WantsTicket, true
 	go c.run(ctx, handshakeDelay)
 }
 
@@ -49,7 +47,6 @@ func (h pathHost) FetchTicket(p *datagram.Path) {
 	go func(dialer transport.Dialer, dialedAt time.Duration) {
 		ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 		defer cancel()
-		dialer.Resumption = nil
 		socket, err := dialer.Dial(ctx, p.Address)
 		if err != nil {
 			return

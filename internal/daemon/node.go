@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -83,6 +84,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 				ReadWallClock:    time.Now,
 				RelayAdmin:       d.newAdminRelay(),
 				ClusterKeys:      &d.clusterKeys,
+				KeySource:        rand.Reader,
 				ListAuthorities:  listAuthorities,
 				GetScopeName:     getScopeName,
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"io"
 	"log/slog"
 	"runtime"
 	"time"
@@ -36,6 +37,8 @@ type Config struct {
 	GetScopeName func(scope uint64) string
 	// ClusterKeys, if set, gets the keys that the controller distributes.
 	ClusterKeys *ticket.Keyring
+	// KeySource supplies the secrets of the keys that the node creates without the controller. ClusterKeys needs it.
+	KeySource io.Reader
 	// ListAuthorities returns a hash of each root certificate that the process trusts. It is nil without TLS.
 	ListAuthorities func() [][]byte
 	// RelayAdmin, if set, serves the administrators who can reach only this node.

@@ -36,6 +36,7 @@ type Node struct {
 	routedLayout atomic.Uint32
 
 	controller   controllerLink
+	keyExchange  keyExchange
 	registry     storedRegistry
 	partitionMap partitionMap
 	router       router
@@ -147,6 +148,8 @@ func (n *Node) HandleMessage(payload []byte) error {
 		n.relayToPeer(envelope.Relayed)
 	case envelope.AsksForRestore && envelope.ReplyAddress != "":
 		n.sendEnvelope(envelope.ReplyAddress, &wire.Envelope{Restore: n.restore})
+	case len(envelope.ClusterKeys) > 0:
+		n.handlePeerKeys(envelope.ClusterKeys)
 	case envelope.Restore != nil:
 		n.learnRestoreState(envelope.Restore)
 	case len(envelope.PeerRoute.GetPartitions()) > 0:

@@ -71,6 +71,8 @@ func (n *Node) sendReport(now time.Duration) {
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
 	report.Doubt, report.Placement = n.doubt, n.partitions.findPlacement()
 	report.Authorities = n.mergeClusterKeys(nil)
+	n.rotateOverdueKey(report.Authorities, now)
+	n.sendKeysToPeers(now)
 	report.ClusterKeys, report.OwnershipLimits = n.config.ClusterKeys.Export(now), l.ownershipLimits
 	n.addRegistry(report)
 	n.sendToController(&wire.Envelope{Report: report})
@@ -82,15 +84,6 @@ func (n *Node) getWriteLatency(now time.Duration) time.Duration {
 		return max(latency, now-startedAt)
 	}
 	return latency
-}
-
-// mergeClusterKeys also marks the keys that the node has with the authorities that it trusts, which it returns.
-func (n *Node) mergeClusterKeys(received []*wire.ClusterKey) (trusted [][]byte) {
-	if n.config.ListAuthorities != nil {
-		trusted = n.config.ListAuthorities()
-	}
-	n.config.ClusterKeys.Merge(received, trusted, n.host.Now())
-	return trusted
 }
 
 // cpuUsage is the result of the last complete period of cpuUsagePeriod, and the start of the present one.

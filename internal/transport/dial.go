@@ -20,8 +20,6 @@ type Dialer struct {
 	TLS *tls.Config
 	// SkipsReverification leaves that to the caller, who calls Conn.ReverifyServer.
 	SkipsReverification bool
-	// Resumption, if not nil, lets a dial resume the TLS session of an earlier one.
-	Resumption *Resumption
 	// Ticket, if not nil, replaces the TLS handshake by a join. If that fails at a node that runs, Dial connects again for TLS.
 	Ticket *api.Ticket
 	// MemberName is the ID of the dialing member. It is empty for a client.
@@ -92,9 +90,6 @@ func (d Dialer) shakeHands(ctx context.Context, plain net.Conn, address string) 
 	certificates := &certificateRecord{}
 	if d.TLS != nil {
 		config = newDialConfig(d.TLS, address, certificates)
-		if d.Resumption != nil {
-			d.Resumption.configure(config, certificates)
-		}
 		if d.MemberName != "" {
 			config.NextProtos = []string{linkProtocol}
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func (l *leader) exchangeClusterKeys(report *wire.Report) []*wire.ClusterKey {
 	l.clusterKeys.Merge(report.ClusterKeys, trusted, now)
 	report.ClusterKeys = nil
 	if l.policy.KeySource != nil && (!l.clusterKeys.IsEmpty() || !l.awaitsReport()) {
-		l.clusterKeys.RotateIfDue(l.policy.KeySource, trusted, now)
+		l.clusterKeys.RotateIfDue(l.policy.KeySource, l.ClusterVersion >= ids.ClusterVersion5, trusted, now)
 	}
 	return l.clusterKeys.Export(now)
 }

@@ -18,12 +18,14 @@ func TestKeysAreWithdrawnOnceNoRunningNodeTrustsTheAuthority(t *testing.T) {
 	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: 1, policy: policy.Policy{
 		KeySource: rand.Reader, ListAuthorities: func() [][]byte { return trusted },
 	}})
+	keys := &c.leader.leader.clusterKeys
+	sealed, _ := keys.Issue(rand.Reader, nil, time.Time{})
 	trusted = remaining
-	for expectedCount, authorities := range [][][]byte{both, remaining} {
+	for _, authorities := range [][][]byte{both, remaining} {
 		c.nodes[0].authorities = authorities
 		c.run(30 * time.Second)
-		if count := c.leader.leader.clusterKeys.GetWithdrawalCount(); count != expectedCount {
-			t.Errorf("%d withdrawals while a node trusts %q, expected %d", count, authorities, expectedCount)
+		if _, isValid := keys.Open(sealed); isValid != (len(authorities) == len(both)) {
+			t.Errorf("isValid is %t while a node trusts %q", isValid, authorities)
 		}
 	}
 }

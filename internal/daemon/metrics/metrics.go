@@ -68,7 +68,6 @@ func (c collector[T]) Collect(output chan<- prometheus.Metric) {
 	w.writeCounter("link_failures_total", "Connections to other members that failed or were rejected.", sample.Server.LinkFailureCount)
 	w.writeCounter("dropped_messages_total", "Messages to other members that found their link full or closed.", sample.Server.DroppedMessageCount)
 	w.writeCounter("tls_handshakes_total", "Completed TLS handshakes on the native port.", sample.Server.HandshakeCount)
-	w.writeCounter("tls_resumptions_total", "Those of them that resumed a session.", sample.Server.ResumptionCount)
 	w.writeCounter("joined_connections_total", "Connections that a ticket has opened without a TLS handshake.", sample.Server.JoinedConnectionCount)
 	w.writeDatagramStats(sample.Server.Datagrams)
 	for proof, count := range sample.GatewayWrites {

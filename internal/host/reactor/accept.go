@@ -152,7 +152,6 @@ func (s *Server) authenticate(accepted *connection) error {
 	if join != nil {
 		return s.acceptJoin(accepted, join)
 	}
-	withdrawalCount := s.config.ClusterKeys.GetWithdrawalCount()
 	if err == nil {
 		err = secured.Handshake()
 	}
@@ -160,18 +159,10 @@ func (s *Server) authenticate(accepted *connection) error {
 		s.rejectHandshake(secured.NetConn(), err)
 		return err
 	}
-	state := secured.ConnectionState()
-	s.updateStats(func(stats *Stats) {
-		if stats.HandshakeCount++; state.DidResume {
-			stats.ResumptionCount++
-		}
-	})
-	accepted.identity, err = s.config.Security.Authenticate(state)
+	s.updateStats(func(stats *Stats) { stats.HandshakeCount++ })
+	accepted.identity, err = s.config.Security.Authenticate(secured.ConnectionState())
 	if err != nil {
 		return rejection{api.Status_STATUS_PERMISSION_DENIED, err}
-	}
-	if state.DidResume {
-		s.limitResumedIdentity(&accepted.identity, withdrawalCount)
 	}
 	return nil
 }
@@ -201,9 +192,9 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 		return rejection{api.Status_STATUS_PERMISSION_DENIED,
 			fmt.Errorf("the certificate does not permit messages as member %q", hello.MemberName)}
 	}
-	if accepted.isMember && accepted.identity.isFromClusterKey {
+	if accepted.isMember && accepted.conn.IsJoined() { // Members' messages carry later keys.
 		return rejection{api.Status_STATUS_PERMISSION_DENIED,
-			fmt.Errorf("a ticket or a resumed TLS session does not permit messages as member %q", hello.MemberName)}
+			fmt.Errorf("a ticket does not permit messages as member %q", hello.MemberName)}
 	}
 	var issued *api.Ticket
 	if hello.WantsTicket && !accepted.isMember && !accepted.conn.IsJoined() {

@@ -51,7 +51,7 @@ func startDatagramClient(t *testing.T) *datagramClient {
 		t.Skip("datagrams need event loops")
 	}
 	keys := &ticket.Keyring{}
-	keys.RotateIfDue(rand.Reader, nil, 0)
+	keys.RotateIfDue(rand.Reader, true, nil, 0)
 	c := &datagramClient{t: t, server: startServerWithDatagrams(t, Config{ClusterKeys: keys})}
 	socket, err := net.Dial("udp", c.server.address)
 	c.Client, c.socket, c.path.Address = datagram.NewClient(c, rand.Reader), newTestClient(t, socket, err), c.server.address

@@ -18,9 +18,12 @@ import (
 
 // startJoinableServer returns a server with keys, and a dialer with a ticket.
 func startJoinableServer(t *testing.T, keys *ticket.Keyring) (testServer, transport.Dialer) {
-	server, dialer, _ := startResumingServer(t, keys)
+	keys.RotateIfDue(rand.Reader, true, nil, 0)
+	config := Config{ClusterKeys: keys, ValidityCheckInterval: time.Millisecond, Security: newMemberSecurity(t)}
+	server, dialer := startServerWithDatagrams(t, config), transport.Dialer{TLS: config.Security.DialTLS}
+	dialClient(t, dialer, server.address).expectOpenConnection(t)
 	sealed, secret := keys.Issue(rand.Reader, nil, time.Now().Add(time.Hour))
-	dialer.Resumption, dialer.Ticket = nil, &api.Ticket{Sealed: sealed, Secret: secret}
+	dialer.Ticket = &api.Ticket{Sealed: sealed, Secret: secret}
 	return server, dialer
 }
 

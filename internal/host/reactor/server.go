@@ -59,10 +59,8 @@ type Identity struct {
 
 	// isGateway is the claim of the connection's Hello.
 	isGateway bool
-	// isFromClusterKey is set if a cluster key vouches for the connection, and no signature. Members' messages carry later keys.
-	isFromClusterKey bool
-	// keyID names the cluster key of a session's ticket.
-	keyID ticket.KeyID
+	// ticket is set for a session or a joined connection.
+	ticket ticket.Reference
 }
 
 // getConnectionCost is 0 for a member's gateway, which must work while clients are at their limit.
@@ -135,8 +133,8 @@ type Stats struct {
 	// ExpiredRequestCount counts the requests that were dropped, because they had queued beyond their timeout.
 	ExpiredRequestCount uint64
 
-	// HandshakeCount counts the completed TLS handshakes, and ResumptionCount those of them that resumed a session.
-	HandshakeCount, ResumptionCount uint64
+	// HandshakeCount counts the completed TLS handshakes.
+	HandshakeCount uint64
 	// JoinedConnectionCount counts the connections that a ticket has opened instead.
 	JoinedConnectionCount uint64
 
@@ -233,8 +231,7 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 		heartbeats:  heartbeatSocket{keys: map[uint64]*datagram.HeartbeatKey{}},
 	}
 	if config.Security != nil {
-		resuming := transport.AllowResumption(config.Security.ServerTLS, config.ClusterKeys)
-		s.serverTLS = transport.LimitHandshakes(resuming, max(config.EventLoopCount, 1), config.HelloTimeout)
+		s.serverTLS = transport.LimitHandshakes(config.Security.ServerTLS, max(config.EventLoopCount, 1), config.HelloTimeout)
 	}
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
 	s.closed, s.closeAll = context.WithCancel(context.Background())

@@ -3,7 +3,6 @@ package reactor
 import (
 	"crypto/rand"
 	"errors"
-	mathrand "math/rand/v2"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -12,31 +11,10 @@ import (
 	"github.com/epochkv/epochkv/internal/transport/datagram"
 )
 
-// A resumed connection lasts for one to two times minResumedLifetime, so that a fleet's connections do not end together.
-const minResumedLifetime = 12 * time.Hour
-
 var (
-	errKeyWithdrawn      = errors.New("the cluster key of the resumed TLS session has been withdrawn")
-	errTicketEnded       = errors.New("the ticket of the connection has expired, or its cluster key has been withdrawn")
-	errJoinRefused       = errors.New("the join has been refused")
-	errResumptionExpired = errors.New("the connection with a resumed TLS session has reached its maximum age")
+	errTicketEnded = errors.New("the ticket of the connection has expired, or its cluster key has ended")
+	errJoinRefused = errors.New("the join has been refused")
 )
-
-// limitResumedIdentity bounds the validity of a connection, whose session any holder of its cluster key could have forged.
-// withdrawalCount is from before the handshake.
-func (s *Server) limitResumedIdentity(identity *Identity, withdrawalCount int) {
-	checkChains, expiresAt := identity.CheckValidity, time.Now().Add(minResumedLifetime+mathrand.N(minResumedLifetime))
-	identity.isFromClusterKey, identity.CheckValidity = true, func() error {
-		switch {
-		case s.config.ClusterKeys.GetWithdrawalCount() != withdrawalCount:
-			return errKeyWithdrawn
-		case time.Now().After(expiresAt):
-			return errResumptionExpired
-		default:
-			return checkChains()
-		}
-	}
-}
 
 // issueTicket returns nil if the client cannot join nodes, as before the server has a cluster key.
 func (s *Server) issueTicket(identity Identity) *api.Ticket {
@@ -49,9 +27,8 @@ func (s *Server) issueTicket(identity Identity) *api.Ticket {
 		now := time.Now()
 		lifetime = min(lifetime, expiry.Sub(now))
 		issued.Sealed, issued.Secret = s.config.ClusterKeys.Issue(rand.Reader, claims, now.Add(lifetime))
-		if identity.isFromClusterKey && identity.CheckValidity() != nil {
-			return nil // The ticket may have the key that has withdrawn the session's.
-		}
+		// The end of the key enforces this bound, so the nodes' wall clocks need not agree within minutes.
+		lifetime = min(lifetime, s.config.ClusterKeys.GetTicketLifetime())
 	}
 	if lifetime <= 0 || len(issued.Sealed) > datagram.MaxTicketBytes {
 		return nil
@@ -81,10 +58,10 @@ func (s *Server) acceptJoin(accepted *connection, join *transport.Join) error {
 		accepted.conn.RefuseJoin(transport.JoinNeedsTLS)
 		return errJoinRefused
 	}
-	checkAuthority, keyID, expiresAt := grant.Identity.CheckValidity, grant.Identity.keyID, time.Now().Add(grant.Lifetime)
+	checkAuthority, reference, expiresAt := grant.Identity.CheckValidity, grant.Identity.ticket, time.Now().Add(grant.Lifetime)
 	accepted.identity = grant.Identity
-	accepted.identity.isFromClusterKey, accepted.identity.CheckValidity = true, func() error {
-		if time.Now().After(expiresAt) || !s.config.ClusterKeys.HasKey(keyID) {
+	accepted.identity.CheckValidity = func() error {
+		if time.Now().After(expiresAt) || !s.config.ClusterKeys.IsValid(reference) {
 			return errTicketEnded
 		}
 		s.reloadAuthorities()
@@ -113,7 +90,7 @@ func (g *sessionGate) OpenTicket(sealed []byte) (grant datagram.Grant[Identity],
 	if err != nil {
 		return grant, datagram.RefusalTicket
 	}
-	identity.keyID = content.KeyID
+	identity.ticket = content.Reference
 	grant.Secret, grant.Identity = content.Secret, identity
 	return grant, datagram.RefusalNone
 }
@@ -135,5 +112,5 @@ func (g *sessionGate) Acquire(identity Identity) bool {
 func (g *sessionGate) Release(identity Identity) { g.config.Sessions.Release(identity.Name, 1) }
 
 func (g *sessionGate) IsTrusted(identity Identity) bool {
-	return g.config.Security == nil || identity.CheckValidity() == nil && g.config.ClusterKeys.HasKey(identity.keyID)
+	return g.config.Security == nil || identity.CheckValidity() == nil && g.config.ClusterKeys.IsValid(identity.ticket)
 }

@@ -17,35 +17,58 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
+// journal/short-lived-keys.md has the reasons for these values.
 const (
+	// shortLifetime is the validity of a ticket under a short-lived key.
+	shortLifetime = 10 * time.Minute
+	// shortRotationInterval is the age of the newest short-lived key at which another is due.
+	shortRotationInterval = 3 * time.Minute
+	// distributionDelay is the age from which a key seals tickets. Every node has sent several reports by then.
+	distributionDelay = 10 * time.Second
+	// successionDelay is the age of a key from which no node seals with an earlier one.
+	successionDelay = 2 * distributionDelay
+	// retention is the age at which a short-lived key ends all earlier keys.
+	retention = successionDelay + shortLifetime
+
+	// MaxLifetime, rotationInterval and maxKeyAge are for the long-lived keys of cluster version 4.
 	// MaxLifetime bounds the validity of a ticket.
 	MaxLifetime = 12 * time.Hour
 	// rotationInterval is the age of the newest key at which the controller creates another.
 	rotationInterval = 12 * time.Hour
-	// distributionDelay is the age from which a key seals tickets. Every node has sent several reports by then.
-	distributionDelay = 10 * time.Second
 	// maxKeyAge outlasts the last ticket that a key has sealed.
 	maxKeyAge = rotationInterval + MaxLifetime + time.Hour
+
 	// withdrawalDelay lets a new leader hear of the authorities that only some nodes trust.
 	withdrawalDelay = 5 * time.Second
-	// maxKeyCount leaves room for keys from new leaders that have reached only restarted nodes.
-	maxKeyCount = 6
+	// maxKeyCount leaves room for keys from new leaders that have reached only restarted nodes, and from
+	// groups of nodes that were cut from each other.
+	maxKeyCount = 24
 
 	secretBytes = 32
 	keyIDBytes  = 8
 )
 
-// KeyID names a cluster key, and reveals nothing of it.
-type KeyID [keyIDBytes]byte
+// keyID names a cluster key, and reveals nothing of it.
+type keyID [keyIDBytes]byte
+
+// Reference holds what Keyring.IsValid needs of a ticket.
+type Reference struct {
+	keyID keyID
+	// phase is random. The tickets of a long-lived key end in its order, so that their clients do not all need a handshake at once.
+	phase uint8
+}
+
+const phaseCount = 1 << 8
 
 // clusterKey is immutable.
 type clusterKey struct {
-	secret    []byte
-	createdAt time.Duration
+	secret       []byte
+	createdAt    time.Duration
+	isShortLived bool
 	// authorities is as in wire.ClusterKey. It is the same for all keys of a keySet.
 	authorities [][]byte
 	// id and aead are derived from secret.
-	id   KeyID
+	id   keyID
 	aead cipher.AEAD
 }
 
@@ -54,12 +77,12 @@ type keySet struct {
 	// keys starts with the newest. sealing is nil if it is empty.
 	keys    []*clusterKey
 	sealing *clusterKey
-	// withdrawalCount counts the calls of Merge that have withdrawn the keys of this process.
-	withdrawalCount int
+	// endedPhaseCount is the number of phases whose tickets have ended, if their key is long-lived.
+	endedPhaseCount int
 }
 
-// Keyring holds the keys that one process knows. One goroutine at a time may call Merge and RotateIfDue, and any may
-// call the other methods. The zero value is empty, and a nil Keyring stays empty.
+// Keyring holds the keys that one process knows. One goroutine at a time may call Merge, Rotate and RotateIfDue, and any
+// may call the other methods. The zero value is empty, and a nil Keyring stays empty.
 type Keyring struct {
 	current atomic.Pointer[keySet]
 	// withdrawAt, unless it is 0, is the time at which RotateIfDue withdraws the keys.
@@ -75,7 +98,9 @@ func newClusterKey(received *wire.ClusterKey, now time.Duration) *clusterKey {
 	block, _ := aes.NewCipher(material[keyIDBytes:]) // It fails only for another key size.
 	aead, _ := cipher.NewGCM(block)
 	age := time.Duration(min(received.AgeMs, uint64(maxKeyAge.Milliseconds()))) * time.Millisecond
-	return &clusterKey{secret: bytes.Clone(received.Secret), createdAt: now - age, id: KeyID(material), aead: aead}
+	return &clusterKey{
+		secret: bytes.Clone(received.Secret), createdAt: now - age, isShortLived: received.IsShortLived, id: keyID(material), aead: aead,
+	}
 }
 
 // addAuthorities returns key, or a copy of it, with hashes among its authorities.
@@ -108,9 +133,6 @@ func (r *Keyring) findKey(data []byte) *clusterKey {
 	return nil
 }
 
-// GetWithdrawalCount returns a number that rises with each withdrawal of keys, but not with their regular expiry.
-func (r *Keyring) GetWithdrawalCount() int { return r.getSet().withdrawalCount }
-
 // IsEmpty reports whether the process has yet to receive a key.
 func (r *Keyring) IsEmpty() bool { return len(r.getSet().keys) == 0 }
 
@@ -121,8 +143,7 @@ func (r *Keyring) Merge(received []*wire.ClusterKey, trusted [][]byte, now time.
 	if r == nil {
 		return
 	}
-	set := r.getSet()
-	keys := slices.Clone(set.keys)
+	keys := slices.Clone(r.getSet().keys)
 	for _, key := range received {
 		if len(key.Secret) != secretBytes {
 			continue
@@ -143,20 +164,24 @@ func (r *Keyring) Merge(received []*wire.ClusterKey, trusted [][]byte, now time.
 		return cmp.Or(cmp.Compare(b.createdAt, a.createdAt), bytes.Compare(a.secret, b.secret))
 	})
 	keys = dropWithdrawnKeys(dropExpiredKeys(keys, now))
-	if len(set.keys) > 0 && (len(keys) == 0 || len(subtractHashes(set.sealing.authorities, keys[0].authorities)) > 0) {
-		set.withdrawalCount++
-	}
-	set.keys, set.sealing = keys[:min(len(keys), maxKeyCount)], nil
+	set := keySet{keys: keys[:min(len(keys), maxKeyCount)]}
 	if len(keys) > 0 {
 		isDistributed := func(key *clusterKey) bool { return now-key.createdAt >= distributionDelay }
 		set.sealing = keys[max(slices.IndexFunc(set.keys, isDistributed), 0)]
 	}
+	for _, key := range set.keys {
+		if key.isShortLived {
+			set.endedPhaseCount = int(phaseCount * (now - key.createdAt - successionDelay) / shortLifetime)
+		}
+	}
 	r.current.Store(&set)
 }
 
-// dropExpiredKeys takes keys that start with the newest. A key seals until it has a successor, which an outage of the
-// controller delays.
+// dropExpiredKeys takes keys that start with the newest. A key seals until it has a successor, so only that ends it.
 func dropExpiredKeys(keys []*clusterKey, now time.Duration) []*clusterKey {
+	if index := slices.IndexFunc(keys, func(key *clusterKey) bool { return key.isShortLived && now-key.createdAt >= retention }); index >= 0 {
+		return keys[:index+1]
+	}
 	index := slices.IndexFunc(keys, func(key *clusterKey) bool { return now-key.createdAt >= maxKeyAge-rotationInterval })
 	if index < 0 {
 		return keys
@@ -174,36 +199,71 @@ func dropWithdrawnKeys(keys []*clusterKey) []*clusterKey {
 	return slices.DeleteFunc(keys, func(key *clusterKey) bool { return len(key.authorities) > len(common) })
 }
 
-// RotateIfDue creates a key from random if there is none, or if the newest is rotationInterval old. It also creates one,
-// which withdraws the others, once they have an authority that is not in trusted, the authorities of all processes.
-func (r *Keyring) RotateIfDue(random io.Reader, trusted [][]byte, now time.Duration) {
-	created := &wire.ClusterKey{}
-	if keys := r.getSet().keys; len(keys) > 0 {
-		removed := subtractHashes(keys[0].authorities, trusted)
-		if r.withdrawAt = cmp.Or(r.withdrawAt, now+withdrawalDelay); len(removed) == 0 {
-			r.withdrawAt = 0
-		}
-		switch {
-		case len(removed) > 0 && now >= r.withdrawAt:
-			r.withdrawAt = 0
-		case now-keys[0].createdAt >= rotationInterval:
-			created.Authorities = removed
-		default:
-			return
-		}
+// IsRotationDue reports whether the Keyring has keys, and the newest needs a successor that has isShortLived.
+func (r *Keyring) IsRotationDue(isShortLived bool, now time.Duration) bool {
+	keys := r.getSet().keys
+	switch {
+	case len(keys) == 0:
+		return false
+	case isShortLived:
+		return !keys[0].isShortLived || now-keys[0].createdAt >= shortRotationInterval
+	default:
+		return now-keys[0].createdAt >= rotationInterval
 	}
-	created.Secret = readRandom(random, secretBytes)
-	r.Merge([]*wire.ClusterKey{created}, trusted, now)
 }
 
-// HasKey reports whether the key with id is still valid.
-func (r *Keyring) HasKey(id KeyID) bool { return r.findKey(id[:]) != nil }
+// Rotate creates a key from random that withdraws no other. trusted is as in Merge.
+func (r *Keyring) Rotate(random io.Reader, isShortLived bool, trusted [][]byte, now time.Duration) {
+	if keys := r.getSet().keys; len(keys) > 0 {
+		trusted = uniteHashes(trusted, keys[0].authorities)
+	}
+	r.Merge([]*wire.ClusterKey{drawKey(random, isShortLived)}, trusted, now)
+}
+
+// RotateIfDue is for the controller's leader. It creates a key from random if there is none, or if IsRotationDue. It also
+// creates one, which withdraws the others, once they have an authority that is not in trusted, the authorities of all processes.
+func (r *Keyring) RotateIfDue(random io.Reader, isShortLived bool, trusted [][]byte, now time.Duration) {
+	keys := r.getSet().keys
+	if len(keys) > 0 {
+		isShortLived = isShortLived || keys[0].isShortLived // A rollback of the controller can lower its cluster version.
+	}
+	if r.withdrawAt = cmp.Or(r.withdrawAt, now+withdrawalDelay); len(keys) == 0 || len(subtractHashes(keys[0].authorities, trusted)) == 0 {
+		r.withdrawAt = 0
+	}
+	switch {
+	case r.withdrawAt != 0 && now >= r.withdrawAt:
+		r.withdrawAt = 0
+		r.Merge([]*wire.ClusterKey{drawKey(random, isShortLived)}, trusted, now)
+	case len(keys) == 0 || r.IsRotationDue(isShortLived, now):
+		r.Rotate(random, isShortLived, trusted, now)
+	}
+}
+
+func drawKey(random io.Reader, isShortLived bool) *wire.ClusterKey {
+	return &wire.ClusterKey{Secret: readRandom(random, secretBytes), IsShortLived: isShortLived}
+}
+
+// GetTicketLifetime returns the time for which a ticket that is issued now stays valid, unless its key is withdrawn.
+func (r *Keyring) GetTicketLifetime() time.Duration {
+	if key := r.getSet().sealing; key != nil && key.isShortLived {
+		return shortLifetime
+	}
+	return MaxLifetime
+}
+
+// IsValid reports whether the key of an opened ticket still vouches for it.
+func (r *Keyring) IsValid(ticket Reference) bool {
+	key := r.findKey(ticket.keyID[:])
+	return key != nil && (key.isShortLived || int(ticket.phase) >= r.getSet().endedPhaseCount)
+}
 
 // Export returns the keys for another process's Merge.
 func (r *Keyring) Export(now time.Duration) (exported []*wire.ClusterKey) {
 	for _, key := range r.getSet().keys {
 		ageMs := uint64(max(now-key.createdAt, 0).Milliseconds())
-		exported = append(exported, &wire.ClusterKey{Secret: key.secret, AgeMs: ageMs, Authorities: key.authorities})
+		exported = append(exported, &wire.ClusterKey{
+			Secret: key.secret, AgeMs: ageMs, Authorities: key.authorities, IsShortLived: key.isShortLived,
+		})
 	}
 	return exported
 }

@@ -1,7 +1,6 @@
 package ticket
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"io"
 	"slices"
@@ -12,6 +11,8 @@ const (
 	nonceBytes  = 12
 	headerBytes = keyIDBytes + nonceBytes
 	expiryBytes = 8
+	// ticketLabel follows the key's ID in the additional data. Release 0.4.0 also seals TLS sessions, with the label 2.
+	ticketLabel = 1
 )
 
 // Content is what a ticket says.
@@ -20,61 +21,33 @@ type Content struct {
 	Secret    []byte
 	ExpiresAt time.Time
 	// Claims holds the client's identity and its authority, in the encoding of the package security.
-	Claims []byte
-	KeyID  KeyID
-}
-
-// purpose is authenticated with what a cluster key seals, so that neither kind passes for the other.
-type purpose byte
-
-const (
-	purposeTicket purpose = iota + 1
-	purposeTLSSession
-)
-
-// seal returns nil if key is nil.
-func (key *clusterKey) seal(random io.Reader, kind purpose, plaintext []byte) []byte {
-	if key == nil {
-		return nil
-	}
-	nonce := readRandom(random, nonceBytes)
-	return key.aead.Seal(slices.Concat(key.id[:], nonce), nonce, plaintext, append(key.id[:], byte(kind)))
-}
-
-// open returns nil unless a key of the Keyring has sealed the plaintext for kind.
-func (r *Keyring) open(kind purpose, sealed []byte) (plaintext []byte) {
-	if key := r.findKey(sealed); key != nil && len(sealed) >= headerBytes {
-		plaintext, _ = key.aead.Open(nil, sealed[keyIDBytes:headerBytes], sealed[headerBytes:], append(key.id[:], byte(kind)))
-	}
-	return plaintext
+	Claims    []byte
+	Reference Reference
 }
 
 // Issue returns a ticket with a new secret from random. sealed is nil if the Keyring is empty.
 func (r *Keyring) Issue(random io.Reader, claims []byte, expiresAt time.Time) (sealed, secret []byte) {
 	secret = readRandom(random, secretBytes)
+	key := r.getSet().sealing
+	if key == nil {
+		return nil, secret
+	}
 	plaintext := slices.Concat(secret, binary.BigEndian.AppendUint64(nil, uint64(expiresAt.UnixMilli())), claims)
-	return r.getSet().sealing.seal(random, purposeTicket, plaintext), secret
+	nonce := readRandom(random, nonceBytes)
+	return key.aead.Seal(slices.Concat(key.id[:], nonce), nonce, plaintext, append(key.id[:], ticketLabel)), secret
 }
 
-// Open returns the content of a ticket that a key of the Keyring has sealed. It does not check the expiry.
+// Open returns the content of a ticket for which a key of the Keyring vouches. It does not check the expiry.
 func (r *Keyring) Open(sealed []byte) (_ Content, isValid bool) {
-	plaintext := r.open(purposeTicket, sealed)
-	if len(plaintext) < secretBytes+expiryBytes {
+	key := r.findKey(sealed)
+	if key == nil || len(sealed) < headerBytes {
+		return Content{}, false
+	}
+	reference := Reference{keyID: key.id, phase: sealed[keyIDBytes]}
+	plaintext, _ := key.aead.Open(nil, sealed[keyIDBytes:headerBytes], sealed[headerBytes:], append(key.id[:], ticketLabel))
+	if len(plaintext) < secretBytes+expiryBytes || !r.IsValid(reference) {
 		return Content{}, false
 	}
 	expiresAt := time.UnixMilli(int64(binary.BigEndian.Uint64(plaintext[secretBytes:])))
-	return Content{Secret: plaintext[:secretBytes], ExpiresAt: expiresAt, Claims: plaintext[secretBytes+expiryBytes:], KeyID: KeyID(sealed)}, true
+	return Content{Secret: plaintext[:secretBytes], ExpiresAt: expiresAt, Claims: plaintext[secretBytes+expiryBytes:], Reference: reference}, true
 }
-
-// SealSession implements transport.SessionSealer. Whoever has a key can forge sessions under it, so the successor of a
-// resumed session gets no later key.
-func (r *Keyring) SealSession(state, resumed []byte) []byte {
-	key := r.getSet().sealing
-	if resumed != nil {
-		key = r.findKey(resumed)
-	}
-	return key.seal(rand.Reader, purposeTLSSession, state)
-}
-
-// OpenSession implements transport.SessionSealer.
-func (r *Keyring) OpenSession(sealed []byte) []byte { return r.open(purposeTLSSession, sealed) }

@@ -39,10 +39,10 @@ type client struct {
 	isRejected bool
 	// initialNodes holds the nodes as of the client's start.
 	initialNodes []*machine
-	// paths is nil unless the client uses tickets and packets. It then has a dialer.
+	// paths is nil unless the client uses tickets and packets. It then has usesHandshakes.
 	paths *clientPaths
-	// dialer, if not nil, starts each connection with a handshake.
-	dialer *dialer
+	// usesHandshakes starts each connection with a handshake.
+	usesHandshakes bool
 	// callObserver, if not nil, gets the calls in place of the recorder.
 	callObserver callObserver
 }
@@ -70,7 +70,7 @@ func (s *simulation) addClientWith(endpoints []string, forwardsAll bool) *client
 		OnStart: c.handleStart, OnResult: c.handleResult,
 	})
 	if s.clientsUseDatagrams {
-		c.paths, c.dialer = newClientPaths(c), &dialer{client: c}
+		c.paths, c.usesHandshakes = newClientPaths(c), true
 		c.paths.AvoidsPackets = forwardsAll
 	}
 	s.clients = append(s.clients, c)
@@ -231,7 +231,7 @@ func (c *client) dial(address string) *connection {
 			}
 		})
 	}
-	if c.dialer == nil {
+	if !c.usesHandshakes {
 		return dialed
 	}
 	onConnect := func() {
@@ -245,7 +245,7 @@ func (c *client) dial(address string) *connection {
 		}
 		c.session.HandleGreeting(address, greeting)
 	}
-	c.dialer.startHandshake(&handshake{
+	startHandshake(&handshake{
 		connection: dialed, onConnect: func() { runIfConnected(onConnect) },
 		onGreeting: func(issued *api.Ticket) { runIfConnected(func() { onGreeting(issued) }) },
 	})

@@ -96,7 +96,7 @@ func (h *clientPaths) Connect(p *datagram.Path, ticket *api.Ticket, handshakeDel
 func (h *clientPaths) FetchTicket(p *datagram.Path) {
 	c, dialedAt := h.owner, h.owner.getPathTime()
 	dialed := &connection{simulation: c.simulation, client: &c.endpoint, machine: c.resolveAddress(p.Address), onFailure: func(bool, error) {}}
-	c.dialer.startHandshake(&handshake{connection: dialed, onConnect: func() {}, onGreeting: func(issued *api.Ticket) {
+	startHandshake(&handshake{connection: dialed, onConnect: func() {}, onGreeting: func(issued *api.Ticket) {
 		dialed.isClosed = true
 		c.run(func() { h.HandleTicket(&api.Greeting{Ticket: issued}, dialedAt, c.getPathTime()) })
 	}})

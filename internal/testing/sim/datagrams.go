@@ -72,7 +72,7 @@ type sessionServer struct {
 	process *process
 	keys    ticket.Keyring
 	random  *rand.ChaCha8
-	table   *datagram.Table[struct{}]
+	table   *datagram.Table[ticket.Reference]
 	output  datagram.Batch
 	// connections stand for the sessions where the process expects a connection.
 	connections map[host.Connection]*connection
@@ -91,12 +91,12 @@ func (n *sessionServer) issueTicket() *api.Ticket {
 	}
 	s := n.process.simulation
 	sealed, secret := n.keys.Issue(n.random, nil, s.readWallClock().Add(s.ticketLifetime))
-	return &api.Ticket{Sealed: sealed, Secret: secret, LifetimeMs: uint64(s.ticketLifetime.Milliseconds())}
+	return &api.Ticket{Sealed: sealed, Secret: secret, LifetimeMs: uint64(min(s.ticketLifetime, n.keys.GetTicketLifetime()).Milliseconds())}
 }
 
-func (n *sessionServer) OpenTicket(sealed []byte) (datagram.Grant[struct{}], datagram.Refusal) {
+func (n *sessionServer) OpenTicket(sealed []byte) (datagram.Grant[ticket.Reference], datagram.Refusal) {
 	content, isValid := n.keys.Open(sealed)
-	grant := datagram.Grant[struct{}]{Secret: content.Secret, Lifetime: content.ExpiresAt.Sub(n.process.simulation.readWallClock())}
+	grant := datagram.Grant[ticket.Reference]{Identity: content.Reference, Secret: content.Secret, Lifetime: content.ExpiresAt.Sub(n.process.simulation.readWallClock())}
 	switch {
 	case n.keys.IsEmpty():
 		return grant, datagram.RefusalUnavailable
@@ -115,9 +115,9 @@ func (n *sessionServer) GetGreeting() *api.Greeting {
 	return greeting
 }
 
-func (n *sessionServer) Acquire(struct{}) bool   { return true }
-func (n *sessionServer) Release(struct{})        {}
-func (n *sessionServer) IsTrusted(struct{}) bool { return true }
+func (n *sessionServer) Acquire(ticket.Reference) bool             { return true }
+func (n *sessionServer) Release(ticket.Reference)                  {}
+func (n *sessionServer) IsTrusted(reference ticket.Reference) bool { return n.keys.IsValid(reference) }
 
 // receivePacket takes a packet that has arrived at m from c.
 func (m *machine) receivePacket(c *client, packet []byte) {

@@ -18,20 +18,10 @@ const (
 	synInterval = time.Second
 )
 
-// dialer is the state that the Go client's driver keeps between dials. Its handshakes are free at servers without meters.
-type dialer struct {
-	client *client
-	// resumesSessions models TLS resumption across nodes: each handshake after the client's
-	// first costs costs.resumedHandshake.
-	resumesSessions bool
-	hasSession      bool
-}
-
 // handshake is the TCP and TLS setup of a connection, or its join. The server pays half of its cost for the ClientHello, even if
 // the client has given up by then, and half for the client's certificate and Hello.
 type handshake struct {
 	*connection
-	dialer *dialer
 	// delay is the time between the SYN-ACK and the ClientHello.
 	delay time.Duration
 	// ticket is nil unless the client joins. The server's first step clears it if it needs TLS.
@@ -45,9 +35,10 @@ type handshake struct {
 	stepCost                       time.Duration
 }
 
-func (d *dialer) startHandshake(h *handshake) {
+// startHandshake is free at a server without a meter.
+func startHandshake(h *handshake) {
 	s := h.simulation
-	h.dialer, h.handshake = d, h
+	h.handshake = h
 	s.counters.add("handshake.dials", 1)
 	failUnless := func(isDone *bool) func() {
 		return func() {
@@ -99,9 +90,7 @@ func (h *handshake) runStep(isFirst bool, onDone func()) {
 	}
 	queue := &meter.acceptedSteps
 	if isFirst {
-		if queue, h.stepCost = &meter.listenQueue, meter.costs.fullHandshake/2; h.dialer.resumesSessions && h.dialer.hasSession {
-			h.stepCost = meter.costs.resumedHandshake / 2
-		}
+		queue, h.stepCost = &meter.listenQueue, meter.costs.fullHandshake/2
 		if h.ticket != nil {
 			h.stepCost = meter.costs.joinedConnection / 2
 		}
@@ -151,7 +140,7 @@ func (h *handshake) accept() {
 		h.simulation.counters.add("handshake.joined", 1)
 	}
 	h.sendToClient(func() {
-		h.handshake, h.dialer.hasSession = nil, true
+		h.handshake = nil
 		h.onGreeting(issued)
 	})
 	for _, payload := range h.unreadRequests {

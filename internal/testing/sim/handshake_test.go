@@ -8,9 +8,9 @@ import (
 )
 
 // startSmallPeak starts three nodes with real costs, and one worker that holds its leases.
-func (s *simulation) startSmallPeak(resumesSessions bool) *peak {
+func (s *simulation) startSmallPeak() *peak {
 	p := s.startPeak(peakOptions{
-		slowdown: 1, nodesPerZone: 1, partitionCount: 6, workerCount: 1, resumesSessions: resumesSessions, isTCPOnly: true,
+		slowdown: 1, nodesPerZone: 1, partitionCount: 6, workerCount: 1, isTCPOnly: true,
 	}, zoneCount, zoneCount)
 	p.startLoad(time.Second, 0)
 	p.enableCosts(1)
@@ -32,22 +32,20 @@ func (p *peak) requireHandshakeTime(stepCost time.Duration) (counts Counters) {
 
 func TestReconnectionCostsHandshakes(t *testing.T) {
 	t.Parallel()
-	for resumesSessions, cost := range map[bool]time.Duration{false: 2 * time.Millisecond, true: 1400 * time.Microsecond} {
-		runSeeds(t, Scenario{run: func(s *simulation) {
-			p := s.startSmallPeak(resumesSessions)
-			p.workers[0].resetConnections()
-			s.runFor(2 * renewalPeriod)
-			counts := p.requireHandshakeTime(cost / 2)
-			s.require(counts["completed"] == counts["dials"] && p.lossCount == 0,
-				"the handshakes were %v and %d leases were lost, expected a handshake for each dial and no loss", counts, p.lossCount)
-		}}, 1)
-	}
+	runSeeds(t, Scenario{run: func(s *simulation) {
+		p := s.startSmallPeak()
+		p.workers[0].resetConnections()
+		s.runFor(2 * renewalPeriod)
+		counts := p.requireHandshakeTime(time.Millisecond)
+		s.require(counts["completed"] == counts["dials"] && p.lossCount == 0,
+			"the handshakes were %v and %d leases were lost, expected a handshake for each dial and no loss", counts, p.lossCount)
+	}}, 1)
 }
 
 func TestAbandonedHandshakeCostsItsFirstHalf(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, Scenario{run: func(s *simulation) {
-		p := s.startSmallPeak(false)
+		p := s.startSmallPeak()
 		for _, m := range s.nodes {
 			m.pause(renewalPeriod+dialTimeout+time.Second, false)
 		}
@@ -62,7 +60,7 @@ func TestAbandonedHandshakeCostsItsFirstHalf(t *testing.T) {
 func TestHolderCountsEachLeaseThatItCannotRenew(t *testing.T) {
 	t.Parallel()
 	scenario := Scenario{run: func(s *simulation) {
-		p := s.startSmallPeak(false)
+		p := s.startSmallPeak()
 		p.clientSite.setFault(pathFault{isCut: true}, p.zones...)
 		s.runFor(s.config.leaseTTL)
 		p.clientSite.setFault(pathFault{}, p.zones...)

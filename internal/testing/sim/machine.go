@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"slices"
@@ -127,15 +128,16 @@ func (p *process) createProgram() (err error) {
 	p.configuredControllers = controllers
 	if !m.isController {
 		var clusterKeys *ticket.Keyring
+		var keySource io.Reader
 		if s.clientsUseDatagrams {
 			p.sessions = newSessionServer(p)
-			clusterKeys = &p.sessions.keys
+			clusterKeys, keySource = &p.sessions.keys, p.sessions.random
 		}
 		return p.createNode(node.Config{
 			Name: m.name, Zone: m.zone, Rack: m.rack, Machine: m.name, Address: m.address, Controllers: listAddresses(controllers),
 			FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger, Tuning: s.config.getNodeTuning(),
 			UsesReadLeases: s.config.usesReadLeases, DiskQuotaBytes: s.config.diskQuotaBytes, MemoryQuotaBytes: s.config.memoryQuotaBytes,
-			ReadWallClock: s.readWallClock, ClusterKeys: clusterKeys,
+			ReadWallClock: s.readWallClock, ClusterKeys: clusterKeys, KeySource: keySource,
 			CountDroppedDatagrams: func() (uint64, error) { return 0, nil }, // Simulated sockets have no limit.
 		})
 	}

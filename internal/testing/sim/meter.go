@@ -26,12 +26,12 @@ const (
 // costs holds the CPU times of a node's work, and the bounds that scale with them.
 type costs struct {
 	// receivedPacket and sentPacket are for clients' packets, and include encryption.
-	receivedPacket, sentPacket            [packetKindCount]time.Duration
-	receivedPeerPacket, sentPeerPacket    time.Duration
-	request, frameByte                    time.Duration
-	fullHandshake, resumedHandshake, join time.Duration
-	joinedConnection                      time.Duration
-	maxRequestCount, maxListenQueueCount  int
+	receivedPacket, sentPacket           [packetKindCount]time.Duration
+	receivedPeerPacket, sentPeerPacket   time.Duration
+	request, frameByte                   time.Duration
+	fullHandshake, join                  time.Duration
+	joinedConnection                     time.Duration
+	maxRequestCount, maxListenQueueCount int
 	// logEntry is what each copy pays to replicate, log and apply an entry.
 	logEntry time.Duration
 	// handshakeBurst is the time for which queued handshakes can keep the core from the next iteration.
@@ -50,7 +50,7 @@ func newCosts(slowdown float64) costs {
 		sentPacket:         [...]time.Duration{packetTCP: scale(15, slowdown), packetUDP: scale(8, slowdown)},
 		receivedPeerPacket: scale(5, min(slowdown, 1)), sentPeerPacket: scale(15, min(slowdown, 1)),
 		request: scale(6, slowdown), frameByte: scale(0.002, slowdown), logEntry: scale(8, slowdown),
-		fullHandshake: scale(2000, slowdown), resumedHandshake: scale(1400, slowdown), join: scale(30, slowdown),
+		fullHandshake: scale(2000, slowdown), join: scale(30, slowdown),
 		joinedConnection: scale(300, slowdown), maxRequestCount: int(512 / slowdown), maxListenQueueCount: int(4096 / slowdown),
 	}
 }

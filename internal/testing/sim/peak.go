@@ -43,9 +43,8 @@ type peakOptions struct {
 	// readShare scales the reads. It is 1 for the main job.
 	readShare float64
 	// isShort shortens the faults that last 30 s or more.
-	isShort         bool
-	policy          fsm.Policy
-	resumesSessions bool
+	isShort bool
+	policy  fsm.Policy
 	// isTCPOnly gives the clients no tickets.
 	isTCPOnly bool
 	// hasSingleConnections makes each client send all requests to one endpoint.
@@ -131,7 +130,7 @@ func (p *peak) separateRegions() {
 func (p *peak) enableCosts(handshakeScale float64) {
 	p.costs = newCosts(p.options.slowdown)
 	p.costs.handshakeBurst = p.options.handshakeBurst
-	for _, cost := range []*time.Duration{&p.costs.fullHandshake, &p.costs.resumedHandshake, &p.costs.joinedConnection} {
+	for _, cost := range []*time.Duration{&p.costs.fullHandshake, &p.costs.joinedConnection} {
 		*cost = time.Duration(float64(*cost) * handshakeScale)
 	}
 }

@@ -25,7 +25,6 @@ var (
 	peakHandshakeBurst = flag.Duration("handshake-burst", 0, "at peak: the time for which queued handshakes can delay a node's other work")
 	isPeakTCPOnly      = flag.Bool("tcp-only", false, "at peak: the clients get no tickets")
 	isPeakSingle       = flag.Bool("single-connection", false, "at peak: each client sends all requests to one endpoint")
-	isPeakResuming     = flag.Bool("resumption", true, "at peak: each handshake after a client's first is resumed")
 	usesPeakRegions    = flag.Bool("regions", false, "at peak: the zones are regions, 30 to 70 ms apart")
 	isPeakFull         = flag.Bool("full", false, "at peak: run the full length of each fault")
 	printsTimeline     = flag.Bool("timeline", false, "at peak: print a line for each second")
@@ -36,7 +35,7 @@ func getPeakOptions() peakOptions {
 		slowdown: *peakSlowdown, nodesPerZone: *peakNodeCount / zoneCount, partitionCount: *peakPartitionCount,
 		loadShare: *peakLoadShare, workerCount: *peakWorkerCount, readShare: *peakReadShare, isShort: !*isPeakFull,
 		isTCPOnly: *isPeakTCPOnly, hasSingleConnections: *isPeakSingle, usesRegions: *usesPeakRegions,
-		resumesSessions: *isPeakResuming, handshakeScale: *peakHandshakeScale, handshakeBurst: *peakHandshakeBurst,
+		handshakeScale: *peakHandshakeScale, handshakeBurst: *peakHandshakeBurst,
 	}
 	if *printsTimeline {
 		options.timeline = os.Stdout

@@ -56,7 +56,7 @@ func (s *simulation) newPeakWorkload(options peakOptions, workerCount int, clien
 	for range workerCount + (workerCount+workersPerScheduler-1)/workersPerScheduler {
 		c := s.addClientWith(endpoints, options.hasSingleConnections)
 		c.site, c.callObserver, c.initialNodes = clientSite, w, nodes
-		c.dialer = &dialer{client: c, resumesSessions: options.resumesSessions}
+		c.usesHandshakes = true
 		c.afterInput = func() {
 			if c.paths == nil || !c.paths.UsesPackets() {
 				c.session.CloseUnusedConnections()
