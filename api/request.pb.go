@@ -207,9 +207,12 @@ type Request struct {
 	WithHolders bool `protobuf:"varint,58,opt,name=with_holders,json=withHolders,proto3" json:"with_holders,omitempty"`
 	// start_token is the next_start_token of the previous page. The page then begins with the holders of the key start_after
 	// that have at least this token.
-	StartToken    uint64 `protobuf:"varint,59,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartToken uint64 `protobuf:"varint,59,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
+	// write_fingerprint makes a GET with with_lease_times return may_repeat_applied_write, for an anonymous write with that
+	// content and the key's routing key. An owner of release 0.4.0 ignores it.
+	WriteFingerprint uint64 `protobuf:"fixed64,60,opt,name=write_fingerprint,json=writeFingerprint,proto3" json:"write_fingerprint,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -630,6 +633,13 @@ func (x *Request) GetWithHolders() bool {
 func (x *Request) GetStartToken() uint64 {
 	if x != nil {
 		return x.StartToken
+	}
+	return 0
+}
+
+func (x *Request) GetWriteFingerprint() uint64 {
+	if x != nil {
+		return x.WriteFingerprint
 	}
 	return 0
 }
@@ -1070,7 +1080,7 @@ var File_api_request_proto protoreflect.FileDescriptor
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\xe2\x0f\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\x8f\x10\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -1139,7 +1149,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\x0fmax_value_bytes\x189 \x01(\rR\rmaxValueBytes\x12!\n" +
 	"\fwith_holders\x18: \x01(\bR\vwithHolders\x12\x1f\n" +
 	"\vstart_token\x18; \x01(\x04R\n" +
-	"startTokenB\x11\n" +
+	"startToken\x12+\n" +
+	"\x11write_fingerprint\x18< \x01(\x06R\x10writeFingerprintB\x11\n" +
 	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\x86\x0e\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +

@@ -74,6 +74,7 @@ func (m *Request) CloneVT() *Request {
 	r.MaxValueBytes = m.MaxValueBytes
 	r.WithHolders = m.WithHolders
 	r.StartToken = m.StartToken
+	r.WriteFingerprint = m.WriteFingerprint
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -379,6 +380,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.StartToken != that.StartToken {
+		return false
+	}
+	if this.WriteFingerprint != that.WriteFingerprint {
 		return false
 	}
 	if this.RequestedClass != that.RequestedClass {
@@ -750,6 +754,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.WriteFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WriteFingerprint))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.StartToken != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartToken))
@@ -1733,6 +1745,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.StartToken != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartToken))
+	}
+	if m.WriteFingerprint != 0 {
+		n += 10
 	}
 	if m.RequestedClass != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestedClass))
@@ -2943,6 +2958,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteFingerprint", wireType)
+			}
+			m.WriteFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestedClass", wireType)
@@ -5455,6 +5480,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteFingerprint", wireType)
+			}
+			m.WriteFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestedClass", wireType)

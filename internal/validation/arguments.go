@@ -125,7 +125,7 @@ func getArguments(request *api.Request) argumentSet {
 		includeIf(request.RepeatCount != 0, argumentRepeatCount) |
 		includeIf(request.Stream != nil, argumentStream) |
 		includeIf(request.ListKind != api.ListKind_LIST_KIND_KEYS, argumentListKind) |
-		includeIf(request.WithLeaseTimes, argumentLeaseTimes) |
+		includeIf(request.WithLeaseTimes || request.WriteFingerprint != 0, argumentLeaseTimes) |
 		includeIf(len(request.OtherRouteHashes) > 0, argumentOtherRouteHashes) |
 		includeIf(request.IdempotencyHash != 0, argumentIdempotencyHash) |
 		includeIf(request.SessionToken != 0 || len(request.SessionKey) > 0, argumentSession) |

@@ -63,6 +63,7 @@ func (e *Engine) isUnsent(call *Call) bool {
 func isSameRead(a, b *Call) bool {
 	x, y := a.Request, b.Request
 	return bytes.Equal(x.Key, y.Key) && x.Token == y.Token && x.KeysOnly == y.KeysOnly && x.WithLeaseTimes == y.WithLeaseTimes &&
+		x.WriteFingerprint == y.WriteFingerprint &&
 		x.MaxValueBytes == y.MaxValueBytes && x.Scope == y.Scope && x.IsRestore == y.IsRestore && (y.ClusterId == 0 || y.ClusterId == x.ClusterId) &&
 		a.ReturnsOverload == b.ReturnsOverload && a.MaxQueueDelay == b.MaxQueueDelay && a.flow.GetClass() == b.flow.GetClass()
 }

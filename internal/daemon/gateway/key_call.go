@@ -107,9 +107,7 @@ func (c *keyCall) convertFailure(response *api.Response, err error) *failure {
 		return nil
 	}
 	if c.mayRepeatAppliedWrite(response) {
-		result := toFailure(errPossibleRepetition)
-		result.isOutcomeExpired = true
-		return result
+		return newRepetitionFailure()
 	}
 	permitText := c.issuePermit(response)
 	result := toFailure(c.explainOrderFailure(response, err, permitText))

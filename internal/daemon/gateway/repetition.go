@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/validation"
 )
 
 // previousAttemptsHeader marks each attempt of a gRPC retry or hedging policy but the first.
@@ -41,6 +42,28 @@ func (c *keyCall) markAnonymousWrite() {
 func (c *keyCall) mayRepeatAppliedWrite(response *api.Response) bool {
 	isAnonymous := c.request.Sequence&api.AnonymousSequenceBit != 0
 	return response.GetMayRepeatAppliedWrite() || isAnonymous && c.sender.mayBeProxyRetry && response.GetStatus() == api.Status_STATUS_LEASE_LOST
+}
+
+// explainEndedSession returns sessionErr for the anonymous write request, unless an equal write has applied in that session.
+func (s *service) explainEndedSession(ctx context.Context, request *api.Request, sessionErr error) error {
+	response, err := s.backend.TryDo(ctx, &api.Request{
+		Operation: api.Operation_OPERATION_GET, Key: validation.GetRoutedKey(request), Scope: request.Scope,
+		KeysOnly: true, WithLeaseTimes: true, WriteFingerprint: validation.ComputeFingerprint(request),
+	})
+	switch {
+	case !isDecision(response):
+		return err
+	case response.MayRepeatAppliedWrite:
+		return newRepetitionFailure()
+	default:
+		return sessionErr
+	}
+}
+
+func newRepetitionFailure() *failure {
+	result := toFailure(errPossibleRepetition)
+	result.isOutcomeExpired = true
+	return result
 }
 
 // showsProxy reports whether request has a sign of a proxy. nginx adds no header by default, but speaks HTTP/1.0.

@@ -68,6 +68,9 @@ func (s *service) checkSessions(ctx context.Context, request *api.Request) error
 	if errors.Is(err, client.ErrLeaseLost) && len(request.IdempotencyKey) > 0 {
 		return s.resolveInEndedSession(ctx, request, clientcore.NewKeyResolution(request, key, token), err)
 	}
+	if errors.Is(err, client.ErrLeaseLost) && request.Sequence&api.AnonymousSequenceBit != 0 {
+		return s.explainEndedSession(ctx, request, err)
+	}
 	return err
 }
 

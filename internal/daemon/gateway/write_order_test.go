@@ -47,6 +47,34 @@ func TestWriteInAnEndedSessionOnlyRepeatsItsOutcome(t *testing.T) {
 	e.expect(200, "live", "GET", "/v1/kv/k", "")
 }
 
+func TestWriteThatAProxyRepeatsAfterItsSessionHasEndedReportsNoFailure(t *testing.T) {
+	_, e := startDefaultCluster(t)
+	token := e.acquireLease(&api.AcquireLeaseRequest{Key: "host", IsSession: true})
+	getVersion := func(key string) uint64 {
+		e.putValue(key, "")
+		entry, err := e.store.Get(t.Context(), &api.GetRequest{Key: key})
+		check(t, err)
+		return entry.Version
+	}
+	e.expect(200, "", "POST", "/v1/lease/transfer",
+		fmt.Sprintf(`{"key": "job", "token": %d, "successor": "next"}`, e.acquireLease(&api.AcquireLeaseRequest{Key: "job"})))
+	session := fmt.Sprintf(`"session": "host", "session_token": "%d"`, token)
+	writes := map[string]string{
+		"/v1/put":         fmt.Sprintf(`{"key": "a", "value": "next", "if_version": %d, %s}`, getVersion("a"), session),
+		"/v1/lease/claim": fmt.Sprintf(`{"key": "job", "holder": "next", %s}`, session),
+		"/v1/txn": fmt.Sprintf(`{"conditions": [{"key": "b", "version": %d}], "operations": [{"put": {"key": "b", "value": "next", %s}}]}`,
+			getVersion("b"), session),
+	}
+	for path, body := range writes {
+		e.expect(200, "", "POST", path, body)
+	}
+	e.expect(200, "", "POST", "/v1/lease/release", fmt.Sprintf(`{"key": "host", "token": "%d"}`, token))
+	for path, body := range writes {
+		e.expect(504, "may be a proxy's repetition", "POST", path, body)
+		e.expect(412, "LEASE_LOST", "POST", path, strings.Replace(body, "next", "else", 1))
+	}
+}
+
 func TestEndedSessionLeavesItsIdempotencyKeyToTheNextOne(t *testing.T) {
 	_, e := startDefaultCluster(t)
 	const acquisition = `{"key": "job", "idempotency_key": "once", "session": "host", "session_token": "%d"}`

@@ -1,14 +1,10 @@
 package kv
 
 import (
-	"encoding/binary"
 	"fmt"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/node/kv/codec"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/validation"
@@ -28,7 +24,7 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 	key := getIdempotencyKey(request)
 	var fingerprint uint64
 	if request.Operation != api.Operation_OPERATION_RESOLVE {
-		fingerprint = getFingerprint(request)
+		fingerprint = validation.ComputeFingerprint(request)
 	}
 	storedFingerprint, isFound := e.loadKeyedOutcome(request, key, response)
 	switch {
@@ -215,37 +211,6 @@ func (e *Evaluator) revalidateAcquisitions(request *api.Request, response *api.R
 func (e *Evaluator) repeatRenewal(lease *records.Record) {
 	e.addMark(markRenewal, lease.Key.Name)
 	e.restartTTL(lease)
-}
-
-// getFingerprint returns a non-zero hash of the fields that determine the effect of a write.
-func getFingerprint(request *api.Request) uint64 {
-	var buffer []byte
-	add := func(key, value []byte, numbers ...uint64) {
-		buffer = binary.LittleEndian.AppendUint64(codec.AppendBytes(buffer, key), xxh3.Hash(value))
-		for _, number := range numbers {
-			buffer = binary.AppendUvarint(buffer, number)
-		}
-	}
-	add(request.Key, request.Value, uint64(request.Operation), request.Token, request.IfVersion, request.Ticket)
-	add(request.Holder, nil, uint64(request.TtlMs), countTrue(request.IfAbsent, request.IsImmediate), countTrue(request.HasValue),
-		uint64(len(request.Transaction.GetConditions())))
-	// Requests of release 0.3.0 keep their fingerprints.
-	if request.SessionToken != 0 || request.PermitCount != 0 || request.IsSession {
-		add(request.SessionKey, nil, request.SessionToken, uint64(request.PermitCount), countTrue(request.IsSession))
-	}
-	for _, condition := range request.Transaction.GetConditions() {
-		add(condition.Key, nil, condition.Version, condition.Token)
-		if fence := condition.Fence; fence != nil {
-			add(fence.LeaseKey, nil, fence.Token)
-		}
-	}
-	for _, operation := range request.Transaction.GetOperations() {
-		add(operation.Key, operation.Value, uint64(operation.Operation), operation.Token)
-		if operation.SessionToken != 0 || operation.IsGrant() {
-			add(operation.SessionKey, operation.Holder, operation.SessionToken, uint64(operation.TtlMs))
-		}
-	}
-	return xxh3.Hash(buffer) | 1
 }
 
 func countTrue(values ...bool) (count uint64) {

@@ -39,6 +39,7 @@ func (e *Evaluator) get(request *api.Request, response *api.Response) {
 	} else if request.WithLeaseTimes {
 		response.Token, response.Holder = e.describeReservation(&current, response)
 	}
+	response.MayRepeatAppliedWrite = request.WithLeaseTimes && request.WriteFingerprint != 0 && e.hasAppliedContent(request)
 }
 
 // answerGet adds record, whose Version is 0 if the key is absent, to response.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/validation"
 )
 
 // A proxy can repeat an HTTP or gRPC write that has no identity, and each copy then has its own request ID. So the success
@@ -14,7 +16,16 @@ import (
 
 // getContentOutcome returns that second outcome of request, without its version.
 func getContentOutcome(request *api.Request, routingHash uint64) outcome {
-	return outcome{tag: hashRequestID(&api.Request{Scope: request.Scope, ClientId: getFingerprint(request)}), routingHash: routingHash}
+	return newContentOutcome(request.Scope, validation.ComputeFingerprint(request), routingHash)
+}
+
+func newContentOutcome(scope, fingerprint, routingHash uint64) outcome {
+	return outcome{tag: hashRequestID(&api.Request{Scope: scope, ClientId: fingerprint}), routingHash: routingHash}
+}
+
+// hasAppliedContent reports whether an anonymous write with the write_fingerprint of the GET request has applied lately.
+func (e *Evaluator) hasAppliedContent(request *api.Request) bool {
+	return e.findContentOutcome(newContentOutcome(request.Scope, request.WriteFingerprint, routing.HashKey(request.Key)), 0, e.tailVersion) != 0
 }
 
 // writeContentOutcome follows the writeOutcome of an anonymous write that has applied. It needs ids.ClusterVersion5.
