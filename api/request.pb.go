@@ -203,7 +203,7 @@ type Request struct {
 	// results of a transaction without writes, and the values of a LIST page.
 	MaxValueBytes uint32 `protobuf:"varint,57,opt,name=max_value_bytes,json=maxValueBytes,proto3" json:"max_value_bytes,omitempty"`
 	// with_holders adds the holders of shared keys to a LIST of leases with keys_only. Each has the key of its semaphore or
-	// read lock, and a page can have up to twice the limit. An owner of release 0.4.0 ignores it.
+	// read lock, and a page can have up to twice the limit. A node of release 0.4.0 answers INVALID.
 	WithHolders bool `protobuf:"varint,58,opt,name=with_holders,json=withHolders,proto3" json:"with_holders,omitempty"`
 	// start_token is the next_start_token of the previous page. The page then begins with the holders of the key start_after
 	// that have at least this token.

@@ -94,3 +94,15 @@ func TestWriteIsNotSentAfterItsCallersDeadline(t *testing.T) {
 	expectError(t, h.wait(put).Err, context.DeadlineExceeded)
 	h.expectSeenVersions()
 }
+
+func TestResponseThatHasWaitedForAPausedClientGivesNoSeenVersion(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.Serve = func(attempt) *api.Response { return &api.Response{} }
+	read := h.start(newGet("k"), 0)
+	h.Time += 35 * time.Second
+	expectError(t, h.wait(read).Err, nil)
+	h.dropOutcomes()
+	expectError(t, h.do(newPut("k")).Err, nil)
+	h.expectSeenVersions(20)
+}

@@ -98,3 +98,12 @@ func TestOrderedWriteInDoubtOutlastsAFailoverToRelease040(t *testing.T) {
 		h.expectIdle()
 	}
 }
+
+func TestListWithHoldersSucceedsAtAnOwnerOfRelease040(t *testing.T) {
+	h, list := newHarness(t, 1, Config{}), newList("k")
+	h.serveWrites(&api.Response{Status: api.Status_STATUS_INVALID, Message: "Request has field number 58, which this server does not know"})
+	list.Partition, list.ListKind, list.KeysOnly, list.WithHolders, list.StartToken = 1, api.ListKind_LIST_KIND_LEASES, true, true, 1
+	expectError(t, h.do(list).Err, nil)
+	second := h.GetSent(api.Operation_OPERATION_LIST)[1]
+	expectEqual(t, "has a field of this release", second.WithHolders || second.StartToken != 0, false)
+}

@@ -1,11 +1,13 @@
 import contextlib
 import socket
+import threading
 import time
 
 import pytest
 
 import epochkv
 from cluster import TIMEOUT_SECONDS, wait_until
+from epochkv._blocking.threads import get_loop_thread
 from epochkv.api import protocol_pb2 as protocol
 from proxy import REJECTIONS, Proxy, drop_response, ignore_attempt, reject_with
 
@@ -91,3 +93,20 @@ def test_successful_retry_returns_its_budget(proxied_client, proxy, key, monkeyp
         proxy.faults = [reject_with(protocol.STATUS_OVERLOADED)]
         assert proxied_client.get(key) is None
         monkeypatch.setattr("epochkv._native.budget._RETRIES_PER_SECOND", 0)
+
+
+def test_late_response_gives_no_seen_version(client, proxied_client, proxy, key, monkeypatch):
+    def forward_and_pause_client(attempt):
+        response = attempt.forward()
+        versions.append(client.put(key, b"later"))
+        get_loop_thread().call_soon(lambda: is_paused.set() or time.sleep(0.7))
+        is_paused.wait()
+        return response
+
+    versions, is_paused = [], threading.Event()
+    proxied_client.get(key)
+    monkeypatch.setattr("epochkv._native.engine._MAX_SEEN_VERSION_AGE_SECONDS", 0.5)
+    proxy.faults = [forward_and_pause_client]
+    proxied_client.put(key, b"first")
+    proxied_client.put(key, b"second")
+    assert proxy.attempts[-1].request.seen_version >= versions[0]

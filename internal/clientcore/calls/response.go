@@ -2,6 +2,7 @@ package calls
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -69,6 +70,9 @@ func (e *Engine) handleRejection(call *Call, response *api.Response) {
 		switch {
 		case call.Request.IsOrdered && !call.hasCallerSeenVersion && IsRejectedOrder(response):
 			e.adaptToEarlierOwner(call, response)
+		case call.Request.WithHolders && hasUnknownField(response): // A node of release 0.4.0 lists no holders.
+			call.Request.WithHolders, call.Request.StartToken = false, 0
+			e.dispatch(call)
 		case call.isWrite && call.isInDoubt:
 			// The rejection covers only this attempt.
 			e.fail(call, failure.DescribeRejection(call.target.Address, response))
@@ -76,6 +80,10 @@ func (e *Engine) handleRejection(call *Call, response *api.Response) {
 			e.finish(call, response, failure.GetStatusError(response.Status, response.Message))
 		}
 	}
+}
+
+func hasUnknownField(response *api.Response) bool {
+	return response.Status == api.Status_STATUS_INVALID && strings.Contains(response.Message, "which this server does not know")
 }
 
 func (e *Engine) handleOutcome(call *Call, response *api.Response, now time.Duration) {
@@ -95,7 +103,7 @@ func (e *Engine) handleOutcome(call *Call, response *api.Response, now time.Dura
 	route.MarkServing()
 	if !call.behavior.IsResumable {
 		route.seenVersion = max(route.seenVersion, response.CommitVersion)
-		route.seenVersionExpiry = now + maxSeenVersionAge
+		route.seenVersionExpiry = max(route.seenVersionExpiry, call.getSeenVersionExpiry(now))
 	}
 	switch {
 	case call.isOvertaken(response):
@@ -128,7 +136,7 @@ func (e *Engine) handleExpiredOutcome(call *Call, response *api.Response) {
 		e.fail(call, failure.ErrOutcomeExpired)
 		return
 	}
-	call.route.seenVersion, call.route.seenVersionExpiry = response.CommitVersion, e.scheduler.Now()+maxSeenVersionAge
+	call.route.seenVersion, call.route.seenVersionExpiry = response.CommitVersion, call.getSeenVersionExpiry(e.scheduler.Now())
 	e.assignRequestID(call.Request)
 	call.attemptCount, call.lastError = 0, failure.ErrOutcomeExpired
 	e.backOff(call)

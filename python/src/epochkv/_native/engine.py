@@ -26,6 +26,9 @@ from .unresolved import UnresolvedWrites, is_plain_renewal
 
 # An older seen version leaves a write too little time for its retries.
 _MAX_SEEN_VERSION_AGE_SECONDS = 7.0
+# That age counts from the request, because its response can wait for a paused client. The credit lets the version
+# of a probe that has taken all of its timeout still start a write.
+_PROBE_AGE_CREDIT_SECONDS = 2.0
 # A later attempt of a plain renewal takes a new request ID, so that its success gives the lease a whole TTL.
 _RENEWAL_RESTART_SECONDS = 1.0
 _IDEMPOTENCY_GRACE_SECONDS = 60.0
@@ -223,7 +226,11 @@ class Engine:
             return
         node.outcome_time, route.stall_time = now, math.inf
         if call.queue_index != POLL_QUEUE:
-            route.seen_time, version = now, response.commit_version
+            route.seen_time, version, version_time = now, response.commit_version, call.due_time
+            if call.operation == protocol.OPERATION_PROBE:
+                version_time = min(version_time + _PROBE_AGE_CREDIT_SECONDS, now)
+            if version_time > route.version_time:
+                route.version_time = version_time
             if version > route.seen_version:
                 route.seen_version = version
         self.router.budget.outcome_count += 1
@@ -250,7 +257,7 @@ class Engine:
             if (call.unknown_count and not is_plain_renewal(request)) or is_key_used or not call.is_write:
                 self.fail_call(call, call.last_error)
                 return
-            route.seen_version, route.seen_time = response.commit_version, now
+            route.seen_version, route.seen_time, route.version_time = response.commit_version, now, call.due_time
             call.seen_time = call.restart_time = -math.inf
             if call.failure_count == 0:  # The attempt has served as a probe.
                 call.failure_count = 1
@@ -358,10 +365,10 @@ class Engine:
             if request.sequence == 0:
                 request.seen_version = route.seen_version
         elif now - call.seen_time > _MAX_SEEN_VERSION_AGE_SECONDS and self._is_new(call, now):
-            if now - route.seen_time > _MAX_SEEN_VERSION_AGE_SECONDS:
+            if now - route.version_time > _MAX_SEEN_VERSION_AGE_SECONDS:
                 self._wait_for_probe(call, route)
                 return False
-            request.seen_version, call.seen_time = route.seen_version, route.seen_time
+            request.seen_version, call.seen_time = route.seen_version, route.version_time
             if request.operation != protocol.OPERATION_RESOLVE:  # Its request ID names a write or an ended session.
                 request.sequence = 0
         request.is_retry = request.sequence != 0

@@ -41,7 +41,8 @@ class Route:
         self.is_current = True
         self.replace_time = math.inf
         self.seen_version = 0
-        self.seen_time = -math.inf
+        # The time of the last outcome, and that from which the age of seen_version counts.
+        self.seen_time = self.version_time = -math.inf
         # The calls that wait for a PROBE, or None if none is in progress.
         self.probe_waiters: dict[Call, None] | None = None
         # The time since which calls have waited for a newer route. It is infinite after an outcome.
@@ -97,6 +98,7 @@ class RouteTable:
                 if known.partition == partition and route.epoch <= known.epoch and not has_moved:
                     return False
                 route.seen_version, route.seen_time = known.seen_version, known.seen_time
+                route.version_time = known.version_time
         for known in replaced:
             known.is_current, known.replace_time = False, now
             del self.routes[known.partition]

@@ -7,10 +7,11 @@ from dataclasses import dataclass, field
 from operator import attrgetter
 from typing import TypeVar
 
+from .._errors import InvalidError
 from .._native.engine import PartitionSplitError
 from ..api import protocol_pb2 as protocol
 from ..api import request_pb2
-from ..api.request_pb2 import Request
+from ..api.request_pb2 import Request, Response
 from ._caller import Caller
 from ._cursor import find_scope
 
@@ -90,13 +91,22 @@ class Lister:
             if bound is None:
                 return
 
+    async def _read_page(self, request: Request, partition: int) -> Response:
+        try:
+            return await self._caller.read(request, partition=partition)
+        except InvalidError as error:
+            if not request.with_holders or "which this server does not know" not in str(error):
+                raise
+        request.with_holders, request.start_token = False, 0  # A node of release 0.4.0 lists no holders.
+        return await self._caller.read(request, partition=partition)
+
     async def _fetch_page(self, source: _Source) -> None:
         request = self._scope.build_request(protocol.OPERATION_LIST, source.partition)
         request.MergeFrom(self._filters)
         request.start_after, request.limit = source.start_after, source.page_length
         request.start_token = source.start_token
         try:
-            page = await self._caller.read(request, partition=source.partition)
+            page = await self._read_page(request, source.partition)
         except PartitionSplitError:
             sibling = _Source(2 * source.partition + 1, source.page_length, source.start_after, source.version)
             sibling.start_token = source.start_token

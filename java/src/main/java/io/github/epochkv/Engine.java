@@ -21,6 +21,8 @@ final class Engine implements Pool.Listener {
     private static final long MIN_BACKOFF = 4 * Clock.MILLISECOND;
     private static final long MAX_BACKOFF = 512 * Clock.MILLISECOND;
     private static final long MAX_SEEN_VERSION_AGE = 7 * Clock.SECOND;
+    /** It lets the version of a probe that has taken all of its timeout still start a write. */
+    private static final long PROBE_AGE_CREDIT = 2 * Clock.SECOND;
     /** A later attempt of a plain renewal takes a new request ID, so that its success gives the lease a whole TTL. */
     private static final long RENEWAL_RESTART_DELAY = Clock.SECOND;
     /** A renewal or a packet is resent after a third of its remaining time, and at least this, whatever its node reports. */
@@ -165,7 +167,7 @@ final class Engine implements Pool.Listener {
         Throttle throttle = call.route.getOwner().throttle;
         if (response.status.isOutcome()) {
             throttle.recordResponse(call, response);
-            handleOutcome(call, response);
+            handleOutcome(call, response, call.dueAt - call.request.waitMillis * Clock.MILLISECOND);
         } else if (response.needsConnection) {
             call.request.needsConnection = true;
             dispatch(call, false);
@@ -185,7 +187,7 @@ final class Engine implements Pool.Listener {
             call.route = attempt.route;
             call.hasPaidRetry = false; // The retry was needless, so it is not refunded.
             call.firstAttemptAt = attempt.firstAttemptAt;
-            handleOutcome(call, response);
+            handleOutcome(call, response, call.startedAt);
         }
     }
 
@@ -343,13 +345,15 @@ final class Engine implements Pool.Listener {
         route.getOwner().throttle.recordAttempt(call);
     }
 
-    private void handleOutcome(Call call, Response response) {
+    /** The age of the response's version counts from sentAt, because the response can have waited for a paused client. */
+    private void handleOutcome(Call call, Response response, long sentAt) {
         Request request = call.request;
         Route route = call.route;
         route.isRedirecting = false;
         if (request.operation != Operation.WATCH) {
             route.seenVersion = Math.max(route.seenVersion, response.commitVersion);
-            route.seenAt = loop.now;
+            long credit = request.operation == Operation.PROBE ? PROBE_AGE_CREDIT : 0;
+            route.seenAt = Math.max(route.seenAt, Math.min(sentAt + credit, loop.now));
         }
         pool.isolation.recordOutcome(route.getOwner());
         pool.budget.recordOutcome(call, calls.size());
@@ -375,7 +379,7 @@ final class Engine implements Pool.Listener {
                     fail(call, ErrorCode.UNAVAILABLE, "the owner no longer has the outcome");
                 } else {
                     call.route.seenVersion = response.commitVersion;
-                    call.route.seenAt = loop.now;
+                    call.route.seenAt = call.dueAt;
                     call.attemptCount = 0;
                     if (call.failureCount++ == 0) {
                         dispatch(call, false); // The attempt has served as a probe.
