@@ -40,7 +40,7 @@ The runs with 48 nodes have 40% of the reads. The last one predates the halving 
 
 [Short bursts of steal time](bursts-of-steal-time.md) have a rule of their own.
 
-- **A slow node still gets all its partitions back** within 20 s of its probation. On those machines most marks were the first of their node, so a longer memory would have saved few.
+- **A slow node still gets all its partitions back** within 20 s of its probation. On those machines most marks were the first of their node, so a longer memory would have saved few. [A relapse now slows the return](bugs/coarse-verdicts-on-slow-nodes.md).
 
 ## Failovers of saturated owners
 

@@ -17,7 +17,7 @@ Each test failed before its fix. They share a cause: the planner learned of quot
 | A drain without space waited forever, and `status` listed no problem. | `TestStatusExplainsADrainThatTheQuotasPrevent` |
 | Drained nodes that had stopped made their zone count as down, which ends all balancing of copies. | `TestDrainedNodesThatHaveStoppedDoNotMakeTheirZoneDown` |
 
-`memory` still compares sums. It can say `yes` if the free space is in pieces that are smaller than the partitions. A trial placement for each zone would be exact,
+`memory` still compared sums, [until later](bugs/status-promises-repairs-that-never-come.md). It could say `yes` if the free space is in pieces that are smaller than the partitions. A trial placement for each zone would be exact,
 but its cost is partitions times nodes, in each `status` and each scrape.
 
 ## On real processes

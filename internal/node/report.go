@@ -140,6 +140,7 @@ func (p *partition) updateReport() {
 	}
 	r.Last, r.LogBaseIndex = log.Last().Encode(), uint64(log.Base().Index)
 	r.InSyncFollowers = p.copy.AppendInSyncFollowers(r.InSyncFollowers[:0])
+	r.StuckFollowers = p.copy.AppendStuckFollowers(r.StuckFollowers[:0])
 	r.ConfirmsExclusion = p.copy.CanConfirmExclusion()
 	r.OwnerPhase, r.ProgressCount = p.copy.GetPhase()
 	r.OwnerEpoch, r.MemoryBytes = 0, 0

@@ -59,6 +59,19 @@ func (c *Copy) IsCatchingUpBySnapshot() bool {
 	})
 }
 
+// AppendStuckFollowers appends the followers that are still behind after maxSnapshotCount snapshots.
+func (c *Copy) AppendStuckFollowers(nodes []uint32) []uint32 {
+	if c.owner == nil {
+		return nodes
+	}
+	for index := range c.owner.followers {
+		if f := &c.owner.followers[index]; f.catchUp.snapshotCount > maxSnapshotCount && (!f.isCurrent || f.matchIndex < c.owner.inSyncIndex) {
+			nodes = append(nodes, uint32(f.node))
+		}
+	}
+	return nodes
+}
+
 // CountStoredChunk records that node has stored another byteCount bytes of a snapshot.
 func (c *Copy) CountStoredChunk(node ids.Node, byteCount int) {
 	if c.owner == nil {

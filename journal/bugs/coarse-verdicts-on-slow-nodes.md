@@ -11,12 +11,16 @@ Trigger: Two zones of two nodes each have a slow node, or a node stays slow.
 
 ## Cause
 
-The zone's case was seen once on real processes, and the controller's model shows it too. It was not traced. The return after a probation ends within 20 s, whatever load the node has failed at before.
+With one slow node in each, three of the four links between two zones of two nodes are bad, which blamed a zone. The return after a probation ended within 20 s, whatever load the node had failed at before.
 
 ## Fix
 
-**Open.** None is proposed.
+A node whose links are all bad, while at least half of its zone's nodes have mostly good ones, is an outlier in its zone. Its links are no evidence against a zone or another node. So the two slow nodes are marked, and no other.
+
+A node whose own delay returns within an hour of a probation gets half of the partitions that it then owned at the former pace. The limit then grows as a straggler's does, at half the speed for each relapse.
+It must grow, since only more load can show that the node has recovered. A zone's bad links cause no such limit. A new leader does not learn of it during the probation.
 
 ## Test
 
-`TestHealthyNodeKeepsItsPartitionsBesideSlowNodesInTwoZones` is an expected failure. The probation has none. The journal has [the zone](../promise-record.md) and [the probation](../stragglers.md).
+`TestHealthyNodeKeepsItsPartitionsBesideSlowNodesInTwoZones`, `TestNodesWithLossyLinksInTwoZonesAreMarkedAlone` and `TestNodeThatIsSlowOnlyUnderLoadNeverRegainsAllItsPartitions`.
+`TestSlowNodeReturnsGraduallyAndLaterAfterEachRelapse` had required the fast return after a relapse, and now requires each step of the slow one.

@@ -14,11 +14,13 @@ The planner answers a missing member only with a replacement.
 
 ## Fix
 
-None: the bug is open.
+The member that reaches both ends of the cut takes the partition. Beyond what it would own after the loss of a node, it does so only if the cluster has under 1,000 requests a second, or all of them would use under 40% of its CPU time.
+It returns that excess at once if it has a delay, is overloaded or uses 80%, and then takes none for an hour. So a busy cluster of three nodes still keeps half of its partitions on two copies, and `status` says to repair the network or to add a node.
 
 ## Test
 
-`TestHandoverReconnectsACutReplicaWithoutASpareNode`, an expected failure.
+`TestHandoverReconnectsACutReplicaWithoutASpareNode`, `TestThreeNodesWithOneCutLinkKeepThreeCopies` and `TestMemberThatReachesBothEndsOfACutReturnsItsExcessUnderLoad`.
+`TestMemberThatReachesBothEndsOfACutOwnsNoMoreThanAfterANodesLoss` had no load, and so contradicted the second. It now has 1,800 requests a second.
 
 ## What failed
 
@@ -26,7 +28,4 @@ A handover to the third member, after a cut of `RepairDelay`, passed this test a
 and balancing moves none back across a cut. In the simulator, with limited CPU time, goodput then fell from 2,000 to 1,080 calls a second, and p99 rose from 11 ms to 15 s.
 The same cluster served all calls after the loss of a node. So the attempt was discarded. A bound on the load at the handover would not cover a later rise.
 
-## Outcome
-
-The test passes with the [health view](../health-view.md). The third member takes only as many partitions as it would own after the loss of a node, which needs no measurement of load. With three nodes, half of the partitions stay on two copies, where two thirds did.
-That remainder is open: `TestThreeNodesWithOneCutLinkKeepThreeCopies` is an expected failure.
+A fixed bound, at what the member would own after the loss of a node, needed no measurement of load. But it left half of the partitions of an idle cluster on two copies.

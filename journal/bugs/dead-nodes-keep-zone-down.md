@@ -15,8 +15,9 @@ Trigger: Most of a zone's registered nodes have failed, at any distance in time,
 
 ## Fix
 
-**Open.** Proposed: Ignore those nodes, and prefer a working node of a zone that is down to a second copy in another.
+`IsInService` excludes a silent node without a copy from every majority and share: a zone's state, a mass failure, a returning zone, and the comparisons that find slow nodes, which three such nodes of nine had disabled.
+A working node of a zone that is down [takes that zone's repairs](../placement-invariants.md).
 
 ## Test
 
-`TestSecondRepairInAZoneUsesItsWorkingNode`, `TestSecondReplacementOfAZonesOnlyNodeGetsItsCopies` are expected failures.
+`TestSecondRepairInAZoneUsesItsWorkingNode`, `TestSecondReplacementOfAZonesOnlyNodeGetsItsCopies`, `TestRepairInAZoneThatIsDownUsesItsWorkingNode` and `TestFailedNodesWithoutCopiesDoNotHideASlowNode`.

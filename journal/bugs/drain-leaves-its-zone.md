@@ -15,8 +15,8 @@ Trigger: A member of a moving partition crashes or restarts, even with the appro
 
 ## Fix
 
-**Open.** Proposed: Avoid the learner only if it was the cause, and let a drain wait for a better node that is only avoided.
+Only a learner's own failures count against it, and a drain waits for up to 90 s for a node that would keep the copies further apart. [The invariants](../placement-invariants.md) have the design and the costs.
 
 ## Test
 
-`TestDrainKeepsTheCopiesInTheirZoneBesideAnotherZonesRestart` is an expected failure.
+`TestDrainKeepsTheCopiesInTheirZoneBesideAnotherZonesRestart`, `TestDrainWaitsForTheOtherNodeOfItsZoneOnlyForALimitedTime` and `TestRepairLeavesItsZoneIfTheTransfersThereTimeOut`.

@@ -15,8 +15,11 @@ Each failed transfer frees its space, so the disk never counts as stalled. The p
 
 ## Fix
 
-**Open.** Proposed: Report a member whose snapshots have failed `maxSnapshotCount` times, and treat it as missing.
+The owner reports a follower that is still behind after `maxSnapshotCount` snapshots, in `stuck_followers`. The planner takes such a member to be missing, and replaces it 30 s later. `status` names its disk.
+Its node is then avoided, for twice as long after each failed transfer, because balancing would otherwise move the copy straight back. It is not excluded: it may be current, which would end each exclusion at once.
+
+The controller cannot infer this from the lag, since a member can also wait for minutes behind other partitions' transfers. An owner of 0.4.0 reports nothing, and behaves as before.
 
 ## Test
 
-`TestMemberWhoseDiskCannotStoreItsCopyIsReplaced` is an expected failure.
+`TestMemberWhoseDiskCannotStoreItsCopyIsReplaced`.

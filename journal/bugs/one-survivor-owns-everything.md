@@ -15,8 +15,11 @@ The failover avoids the marked zone. `balanceSurvivors` then does nothing, becau
 
 ## Fix
 
-**Open.** Proposed: End the probation of a zone without symptoms when another goes down, and balance partitions whose missing member is in that zone.
+A zone's loss ends the probation of another zone's nodes that have no symptom. A later mark stays, so a node that is slow under load causes no loop.
+
+`balanceAfterZoneLoss` evens out the owners once a surviving zone has owned under three quarters of its share for 5 s. It runs before the repairs, which an overload can postpone, at the pace of a zone's return, and within the nodes' limits.
+The threshold keeps an ordinary zone loss, whose failovers are even, free of further handovers.
 
 ## Test
 
-`TestSurvivorsShareThePartitionsIfAZoneFailsDuringAProbation` is an expected failure.
+`TestSurvivorsShareThePartitionsIfAZoneFailsDuringAProbation` and `TestSurvivorsOfAZoneShareThePartitionsWhileItsRepairLasts`.

@@ -40,7 +40,6 @@ func TestSecondReplacementOfAZonesOnlyNodeGetsItsCopies(t *testing.T) {
 }
 
 func TestDrainKeepsTheCopiesInTheirZoneBesideAnotherZonesRestart(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newCluster(t, clusterShape{nodeCount: 6, rackCount: 1, zoneCount: 3, partitionCount: 120})
 	drained := c.listZone("z0")[0]
 	c.mustCall(newDrain(drained, true))
@@ -65,12 +64,11 @@ func TestDrainKeepsTheCopiesInTheirZoneBesideAnotherZonesRestart(t *testing.T) {
 		}
 	}
 	if !isDiverse {
-		issue.Errorf("a partition has had two copies in one zone, expected that the drain uses the other node of z0")
+		t.Errorf("a partition has had two copies in one zone, expected that the drain uses the other node of z0")
 	}
 }
 
 func TestSurvivorsShareThePartitionsIfAZoneFailsDuringAProbation(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 1, zoneCount: 3, partitionCount: 24})
 	for _, n := range c.nodes {
 		n.setSpeed(fast, 1000)
@@ -84,7 +82,7 @@ func TestSurvivorsShareThePartitionsIfAZoneFailsDuringAProbation(t *testing.T) {
 	marked.waitForOwnedCount(0, 0)
 	failed.kill()
 	if c.run(10 * time.Minute); len(marked.listOwned()) < 8 {
-		issue.Errorf("%s owns %d of 24 partitions 10 minutes after the loss of %s, expected about half", marked.zone, len(marked.listOwned()), failed.zone)
+		t.Errorf("%s owns %d of 24 partitions 10 minutes after the loss of %s, expected about half", marked.zone, len(marked.listOwned()), failed.zone)
 	}
 }
 
@@ -114,13 +112,12 @@ func TestPartitionThatIsFirstPlacedOnLostNodesServes(t *testing.T) {
 }
 
 func TestThreeNodesWithOneCutLinkKeepThreeCopies(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: 12})
 	c.cut(c.nodes[0], c.nodes[1])
 	c.run(5 * time.Minute)
 	c.waitUntilServed(0)
 	if count := c.leader.GetStats().DegradedPartitionCount; count > 0 {
-		issue.Errorf("%d of 12 partitions have two copies, although %s reaches both other nodes", count, c.nodes[2].name)
+		t.Errorf("%d of 12 partitions have two copies, although %s reaches both other nodes", count, c.nodes[2].name)
 	}
 }
 
@@ -136,7 +133,6 @@ func TestOwnerWithoutBothReplicasRepairsItsPartition(t *testing.T) {
 }
 
 func TestMemoryCheckCountsNoSpaceThatIsSmallerThanACopy(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newCluster(t, clusterShape{nodeCount: 12, rackCount: 1, zoneCount: 3, partitionCount: 4})
 	for _, p := range c.leader.Partitions.List() {
 		c.loads[p.Info.Partition] = modelLoad{liveBytes: copyMemoryBytes}
@@ -152,7 +148,7 @@ func TestMemoryCheckCountsNoSpaceThatIsSmallerThanACopy(t *testing.T) {
 		n.kill()
 	}
 	if c.run(5 * time.Minute); isPromised && c.leader.GetStats().DegradedPartitionCount > 0 {
-		issue.Errorf("%d partitions stay degraded, although the memory check of z0 has said yes", c.leader.GetStats().DegradedPartitionCount)
+		t.Errorf("%d partitions stay degraded, although the memory check of z0 has said yes", c.leader.GetStats().DegradedPartitionCount)
 	}
 }
 

@@ -234,12 +234,35 @@ func TestHandoverReconnectsACutReplicaWithoutASpareNode(t *testing.T) {
 	}
 }
 
+func (c *modelCluster) setPartitionRates(requestsPerSecond uint64) {
+	for _, p := range c.leader.Partitions.List() {
+		c.loads[p.Info.Partition] = modelLoad{requestsPerSecond: requestsPerSecond}
+	}
+}
+
 func TestMemberThatReachesBothEndsOfACutOwnsNoMoreThanAfterANodesLoss(t *testing.T) {
 	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: 18})
+	c.setPartitionRates(100) // The nodes report no CPU time, so nothing shows that one could bear all requests.
 	c.cut(c.nodes[0], c.nodes[1])
 	c.run(time.Minute)
 	c.nodes[2].waitForOwnedCount(0, 9)
 	c.expectNoEpochChange(3 * time.Minute)
+}
+
+func TestMemberThatReachesBothEndsOfACutReturnsItsExcessUnderLoad(t *testing.T) {
+	for name, shape := range map[string]clusterShape{"racks": {rackCount: 3}, "zones": {rackCount: 1, zoneCount: 3}} {
+		t.Run(name, func(t *testing.T) {
+			shape.nodeCount, shape.partitionCount = 3, 18
+			c := newCluster(t, shape)
+			c.cut(c.nodes[0], c.nodes[1])
+			c.nodes[2].waitForOwnedCount(time.Minute, 18)
+			c.nodes[2].setSpeed(overloaded, 1000)
+			c.nodes[2].waitForOwnedCount(2*time.Second, 9)
+			c.nodes[2].setSpeed(fast, 1000)
+			c.expectNoEpochChange(10 * time.Minute)
+			c.expectProblem("partition_degraded", "repair the network, or add a node")
+		})
+	}
 }
 
 // TestEveryCutOfFourNodesEndsWithThreeCopiesIfPossible tries each combination of the six links between the members and a

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/health"
-	"github.com/epochkv/epochkv/internal/controller/placement"
-	"github.com/epochkv/epochkv/internal/controller/policy"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -114,9 +112,12 @@ func (s *statusReporter) listProblems(unhealthy []health.Partition, zones []*wir
 	for _, n := range s.Nodes {
 		s.addNodeProblems(list, n)
 	}
-	space := s.newSpaceCheck()
-	s.addDegradedPartitions(list, degraded, space)
-	s.addBlockedDrains(list, space)
+	repairs := s.newRepairCheck()
+	for _, p := range degraded {
+		description, remedy := repairs.describeDegradation(p)
+		list.add(p, "partition_degraded", description, remedy)
+	}
+	repairs.addBlockedDrains(list)
 	s.addReplicaCuts(list)
 	return list.encode()
 }
@@ -227,39 +228,6 @@ func (s *statusReporter) addNodeProblems(list *problemList, n *state.Node) {
 			remedy = "add nodes, or restart it with a higher quota, and then repeat the restore"
 		}
 		list.add(nil, "over_quota", fmt.Sprintf("node %s is over its memory or disk quota, and rejects growth", name), remedy)
-	}
-}
-
-func (s *statusReporter) addDegradedPartitions(list *problemList, partitions []*state.Partition, space spaceCheck) {
-	if len(partitions) == 0 {
-		return
-	}
-	missingRemedy := fmt.Sprintf("none needed: a missing copy is rebuilt elsewhere after %v", s.policy.RepairDelay)
-	hasSpareNode := state.CountFunc(s.Nodes, s.planner.CanReceive) >= placement.CopyCount
-	if !hasSpareNode {
-		missingRemedy = "start the missing node or add one: no other node can take the copy"
-	} else if s.health.HasMassFailure() {
-		missingRemedy = fmt.Sprintf("over a third of the nodes are silent, so repair waits %v: apply the remedy for each node",
-			policy.MassFailureFactor*s.policy.RepairDelay)
-	}
-	for _, p := range partitions {
-		switch {
-		case p.Plan.GetLearner() != 0:
-			list.add(p, "partition_degraded", "two current copies, and a third is being built", "wait")
-		case s.planner.GetProgress(p).MissingMember != 0 && hasSpareNode && s.planner.IsDiverged(p):
-			list.add(p, "partition_degraded", "two current copies that differ, and the third is missing",
-				"start the missing node; its copy is rebuilt elsewhere only once it is declared lost")
-		case s.planner.GetProgress(p).MissingMember != 0 && space.preventsRepair(p, s.GetNode(s.planner.GetProgress(p).MissingMember)):
-			list.add(p, "partition_degraded", "two current copies, and the third is missing",
-				"start the missing node, or "+spaceRemedy+": no other node has space for the copy")
-		case s.planner.GetProgress(p).MissingMember != 0 && s.health.FindDispensableZone(p, s.GetNode(s.planner.GetProgress(p).MissingMember)) != "":
-			list.add(p, "partition_degraded", "two current copies, and the third is cut from the owner",
-				"repair the network: the copy is rebuilt only outside the owner's zone, if a node there can take it")
-		case s.planner.GetProgress(p).MissingMember != 0:
-			list.add(p, "partition_degraded", "two current copies, and the third is missing", missingRemedy)
-		default:
-			list.add(p, "partition_degraded", "two current copies, and the third is catching up", "wait")
-		}
 	}
 }
 

@@ -93,15 +93,25 @@ func TestNothingMovesToOverloadedNodes(t *testing.T) {
 func TestSlowNodeReturnsGraduallyAndLaterAfterEachRelapse(t *testing.T) {
 	c := newLoadedCluster(t)
 	n := c.nodes[0]
-	for _, probation := range []time.Duration{30 * time.Second, time.Minute, 2 * time.Minute} {
+	for relapseCount, probation := range []time.Duration{30 * time.Second, time.Minute, 2 * time.Minute} {
 		n.responsiveness = delayed
 		n.waitForOwnedCount(2*time.Second, 0)
 		c.run(time.Minute)
 		n.responsiveness = fast
 		c.expectNoEpochChange(probation - 2*time.Second)
-		for _, count := range []int{1, 2, 4, 8} {
+		for _, count := range []int{1, 2, 4} {
 			n.waitForOwnedCount(10*time.Second, count)
 			c.expectNoEpochChange(3 * time.Second)
+		}
+		if relapseCount == 0 {
+			n.waitForOwnedCount(10*time.Second, 8)
+			c.expectNoEpochChange(3 * time.Second)
+			continue
+		}
+		// Beyond half of what it has failed with, it gets one partition at a time, and later after each relapse.
+		for step, count := 10*time.Second<<relapseCount, 5; count <= 8; count++ {
+			n.waitForOwnedCount(step, count)
+			c.expectNoEpochChange(step - 6*time.Second)
 		}
 	}
 }
@@ -162,5 +172,22 @@ func TestNodesWithLossyLinksInTwoZonesAreMarkedAlone(t *testing.T) {
 		if isSlow := c.leader.leader.health.GetHealth(c.leader.NodesByName[n.name]).IsSlow; isSlow != (index < 2) {
 			t.Errorf("IsSlow of %s is %t, expected it only for n1 and n2", n.name, isSlow)
 		}
+	}
+}
+
+func TestNodeThatIsSlowOnlyUnderLoadNeverRegainsAllItsPartitions(t *testing.T) {
+	c := newLoadedCluster(t)
+	n, highestCount := c.nodes[0], 0
+	for start := c.now; c.now-start < 20*time.Minute; c.run(4 * time.Second) {
+		count := len(n.listOwned())
+		if n.responsiveness = fast; count > 5 {
+			n.responsiveness = delayed
+		}
+		if c.now-start > 2*time.Minute {
+			highestCount = max(highestCount, count)
+		}
+	}
+	if highestCount != 6 {
+		t.Errorf("the node has owned up to %d partitions after its first relapse, expected 6, which is one more than it can bear", highestCount)
 	}
 }

@@ -184,6 +184,8 @@ func (s *statusReporter) describeChange(p *state.Partition) string {
 		return fmt.Sprintf("%s: epoch %d on %s is %s", p.Reason, target.Number, s.GetNode(target.Owner).Info.Name, phase)
 	}
 	switch {
+	case p.Plan == nil && p.Info.Active != nil && s.IsInDoubt(p):
+		return "the controller may have lost changes, so the epoch and the members may be outdated"
 	case p.Plan == nil:
 		return ""
 	case p.Plan.Learner != 0:

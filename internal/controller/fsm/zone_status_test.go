@@ -120,3 +120,22 @@ func TestZoneWhoseDisksStallIsDown(t *testing.T) {
 	c.run(5 * time.Second)
 	c.expectProblem("zone_down", "disks")
 }
+
+func TestMemoryCheckOfALargeZoneLeavesAMarginOfOneCopy(t *testing.T) {
+	const partitionCount = 2052
+	c := newUnstartedCluster(t, clusterShape{nodeCount: 6, rackCount: 1, zoneCount: 3, partitionCount: partitionCount})
+	c.waitUntilHealthy(time.Second)
+	for _, p := range c.leader.Partitions.List() {
+		c.loads[p.Info.Partition] = modelLoad{liveBytes: copyMemoryBytes}
+	}
+	// Each survivor would hold three quarters of the partitions, and may fill three quarters of its quota.
+	for quotaCopyCount, expected := range map[uint64]string{
+		partitionCount - 1: wire.VerdictNo, partitionCount + 1: wire.VerdictUnknown, partitionCount + 2: wire.VerdictYes,
+	} {
+		for _, n := range c.nodes {
+			n.memoryQuotaBytes = quotaCopyCount * copyMemoryBytes
+		}
+		c.run(time.Second)
+		c.expectVerdict("z0", "memory", expected)
+	}
+}

@@ -78,6 +78,7 @@ func (h *View) AttributeLinkFaults() (marked []*state.Node) {
 	if len(marked) > 0 {
 		h.endProbationOfOtherZones(marked[0].Info.Zone)
 	}
+	h.endProbationsAfterZoneLoss()
 	return marked
 }
 

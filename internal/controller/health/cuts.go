@@ -23,19 +23,24 @@ type retainedCuts struct {
 	expiresAt time.Duration
 }
 
+// GetCutRetention returns the time for which the evidence of a cut is retained.
+func (h *View) GetCutRetention() time.Duration { return cutRetentionFactor * h.policy.BalanceDelay }
+
 // updateRetainedCuts compares report, whose UnreachablePeers are sorted, with the previous one of n.
 func (h *View) updateRetainedCuts(n *state.Node, report *wire.Report) {
 	now, cuts := h.clock.Now(), &h.GetHealth(n).retainedCuts
 	if now >= cuts.expiresAt {
 		cuts.peers = nil
 	}
+	// The failure of a peer explains the evidence.
+	cuts.peers = slices.DeleteFunc(cuts.peers, func(id uint32) bool { return !h.HasRecentReport(h.GetNode(id)) })
 	for _, id := range h.GetReport(n).GetUnreachablePeers() {
 		switch peer := h.FindNode(id); {
 		case peer == nil || listsUnreachable(report, id) || !h.HasRecentReport(peer):
 		case slices.ContainsFunc(n.Partitions, func(p *state.Partition) bool { return slices.Contains(replication.ListParticipants(p.Info), id) }):
 			cuts.peers = slices.DeleteFunc(cuts.peers, func(other uint32) bool { return other == id })
 		case !slices.Contains(cuts.peers, id):
-			cuts.peers, cuts.expiresAt = append(cuts.peers, id), now+cutRetentionFactor*h.policy.BalanceDelay
+			cuts.peers, cuts.expiresAt = append(cuts.peers, id), now+h.GetCutRetention()
 		}
 	}
 }
@@ -55,6 +60,14 @@ func (h *View) ListCutPeers(n *state.Node) (peers []ids.Node) {
 func (h *View) HasKnownCut(a, b *state.Node) bool {
 	return h.IsCut(a, b) || slices.Contains(h.GetHealth(a).retainedCuts.peers, b.Info.Node) ||
 		slices.Contains(h.GetHealth(b).retainedCuts.peers, a.Info.Node)
+}
+
+// IsCutFromZone reports whether n has known cuts to several running nodes of zone, and a working link to none.
+// A repair then tries the other zones first, instead of each node of zone in turn.
+func (h *View) IsCutFromZone(n *state.Node, zone string) bool {
+	isInZone := func(id ids.Node) bool { return h.GetNode(uint32(id)).Info.Zone == zone }
+	return zone != "" && state.CountFunc(slices.Compact(h.ListCutPeers(n)), isInZone) > 1 &&
+		!slices.ContainsFunc(h.listReportingPeers(n), func(peer *state.Node) bool { return peer.Info.Zone == zone && !h.IsCut(n, peer) })
 }
 
 // ListReplicas returns the members of the active epoch of p other than its owner.

@@ -35,7 +35,9 @@ type View struct {
 	// BadLinks runs while a link between two reporting nodes is not up.
 	BadLinks     policy.Stopwatch
 	attributedAt time.Duration
-	meanDelays   meanDelayComparison
+	// zoneOutage runs while a zone that holds copies is down.
+	zoneOutage policy.Stopwatch
+	meanDelays meanDelayComparison
 }
 
 // Node is what the leader knows of a node beyond the registry.

@@ -55,7 +55,7 @@ func (h *View) CompareMeanDelays() (marked []*state.Node) {
 			health.excessMeanDelay.Stop()
 		}
 		if isDue || health.IsSlow && h.HasRecentReport(n) && h.exceedsUsualMeanDelay(delay, symptomDelayRatio) {
-			h.noteSymptom(n, fmt.Sprintf("its mean delay is %v, and that of most nodes at most %v",
+			h.noteOwnSymptom(n, fmt.Sprintf("its mean delay is %v, and that of most nodes at most %v",
 				delay.Round(100*time.Microsecond), h.meanDelays.usualDelay.Round(100*time.Microsecond)))
 		}
 	}

@@ -21,6 +21,8 @@ const (
 type ownerLimit struct {
 	maxOwnerCount int
 	LimitedAt     time.Duration
+	// doublingCount doubles the time between two steps of the growth.
+	doublingCount int
 }
 
 // IsSaturated reports whether n lacks CPU time, or has a delay like that of an overload.
@@ -36,7 +38,7 @@ func (h *View) AreMostNodesSaturated() bool {
 
 // SetOwnerLimit records that n has been saturated with more than count partitions.
 func (h *View) SetOwnerLimit(n *state.Node, count int) {
-	h.GetHealth(n).ownerLimit = ownerLimit{count, h.clock.Now()}
+	h.GetHealth(n).ownerLimit = ownerLimit{maxOwnerCount: count, LimitedAt: h.clock.Now()}
 }
 
 // GetOwnerLimit returns the number of partitions that n can be expected to bear, or 0 for any number.
@@ -53,7 +55,7 @@ func (h *View) GetOwnerLimit(n *state.Node) int {
 // getGrownLimit returns 0 once the limit has reached the number of copies of n.
 func (h *View) getGrownLimit(n *state.Node) int {
 	health := h.GetHealth(n)
-	limit, stepCount := health.maxOwnerCount, (h.clock.Now()-health.LimitedAt)/(limitStepFactor*h.policy.BalanceDelay)
+	limit, stepCount := health.maxOwnerCount, (h.clock.Now()-health.LimitedAt)/(limitStepFactor*h.policy.BalanceDelay<<health.doublingCount)
 	for ; limit != 0 && limit < len(n.Partitions); stepCount-- {
 		if stepCount == 0 {
 			return limit

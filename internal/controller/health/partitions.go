@@ -106,6 +106,11 @@ func (h *View) IsInSync(p *state.Partition, report *wire.CopyReport, n *state.No
 	return n == owner || slices.Contains(report.InSyncFollowers, n.Info.Node) && h.CanAcknowledge(owner, n) && !h.IsAwaited(n)
 }
 
+// IsStuck reports whether the serving owner of p has sent n several snapshots in vain, as to a disk that is too small.
+func (h *View) IsStuck(p *state.Partition, n *state.Node) bool {
+	return slices.Contains(h.FindServingReport(p).GetStuckFollowers(), n.Info.Node)
+}
+
 // isCurrent reports whether member holds a current copy of p that counts toward the owner's quorum.
 // report is that of the serving owner, or nil.
 func (h *View) isCurrent(p *state.Partition, report *wire.CopyReport, member *state.Node) bool {

@@ -33,6 +33,8 @@ type Slowness struct {
 	Symptom      string
 	symptomAt    time.Duration
 	relapseCount int
+	// relapseOwnerCount is the number of partitions with which its own delay has returned after a probation, or 0.
+	relapseOwnerCount int
 	// provenRate is the highest request rate in a report without a delay. It decays over Policy.LoadWindow.
 	provenRate float64
 }
@@ -41,7 +43,7 @@ type Slowness struct {
 func (h *View) assessSpeed(n *state.Node, elapsed time.Duration) {
 	switch isSlow := h.GetHealth(n).IsSlow; {
 	case h.IsDelayed(n) && (isSlow && !h.isDelayShared(n) || !isSlow && !h.policy.DisablesBalancing && h.isOutlier(n)):
-		h.noteSymptom(n, fmt.Sprintf("it has delays of %v", h.GetSustainedDelay(n).Round(time.Millisecond)))
+		h.noteOwnSymptom(n, fmt.Sprintf("it has delays of %v", h.GetSustainedDelay(n).Round(time.Millisecond)))
 	case isSlow && h.clock.Now() >= h.GetProbationEnd(n):
 		h.endProbation(n)
 	case h.isFasterThan(n, h.policy.SlowNodeDelay) && !h.exceedsUsualMeanDelay(h.getHighestMeanDelay(n), meanDelayRatio):
@@ -63,7 +65,19 @@ func (h *View) noteSymptom(n *state.Node, symptom string) {
 	slowness.Symptom, slowness.symptomAt = symptom, now
 }
 
+// noteOwnSymptom is noteSymptom for a delay of n itself, which can depend on what n owns.
+func (h *View) noteOwnSymptom(n *state.Node, symptom string) {
+	health := h.GetHealth(n)
+	wasSlow := health.IsSlow
+	if h.noteSymptom(n, symptom); !wasSlow && health.relapseCount > 0 {
+		health.relapseOwnerCount = state.CountFunc(n.Partitions, func(p *state.Partition) bool { return p.Info.Active.GetOwner() == n.Info.Node })
+	}
+}
+
 func (h *View) endProbation(n *state.Node) {
+	if health := h.GetHealth(n); health.relapseOwnerCount > 0 {
+		health.ownerLimit = ownerLimit{max(health.relapseOwnerCount/2, 1), h.clock.Now(), health.relapseCount}
+	}
 	h.GetHealth(n).IsSlow, h.GetHealth(n).ClearedAt = false, h.clock.Now()
 	h.logger.Info("node is no longer slow", "node", n.Info.Name)
 }

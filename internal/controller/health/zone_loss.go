@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/controller/placement"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -71,42 +70,6 @@ func (h *View) checkCopies(zone string) *wire.LossCheck {
 		return wire.NewLossCheck("copies", wire.VerdictUnknown, fmt.Sprintf("%d partitions would depend on a node that has no --zone", uncertainCount))
 	default:
 		return wire.NewLossCheck("copies", wire.VerdictYes, "")
-	}
-}
-
-// checkSpace counts a survivor's space only up to the size of the lost copies of which it is no member.
-// A copy that no survivor could take, as with one node in each zone, needs none.
-func (h *View) checkSpace(zone string, survivors []*state.Node) *wire.LossCheck {
-	receivers := slices.DeleteFunc(slices.Clone(survivors), func(n *state.Node) bool { return n.IsDraining })
-	var needed placement.Size
-	heldSizes := map[uint32]placement.Size{}
-	for _, n := range h.ListZone(zone) {
-		for _, p := range n.Partitions {
-			members, size := p.Info.Active.GetMembers(), h.GetCopySize(p)
-			if slices.ContainsFunc(receivers, func(other *state.Node) bool { return !slices.Contains(members, other.Info.Node) }) {
-				needed = needed.Add(size)
-				for _, id := range members {
-					heldSizes[id] = heldSizes[id].Add(size)
-				}
-			}
-		}
-	}
-	var spare placement.Size
-	for _, n := range receivers {
-		free, usable := h.GetFreeSpace(n, BackgroundQuotaShare), needed.Subtract(heldSizes[n.Info.Node])
-		spare.MemoryBytes += min(max(free.MemoryBytes, 0), usable.MemoryBytes)
-		spare.DiskBytes += min(max(free.DiskBytes, 0), usable.DiskBytes)
-	}
-	const format = "partitions would stay on two copies: rebuilding the third needs %.1f MB of %s, and the other zones can spare %.1f MB"
-	switch {
-	case needed.MemoryBytes > spare.MemoryBytes:
-		return wire.NewLossCheck("memory", wire.VerdictNo,
-			fmt.Sprintf(format, float64(needed.MemoryBytes)/1e6, "memory", float64(spare.MemoryBytes)/1e6))
-	case needed.DiskBytes > spare.DiskBytes:
-		return wire.NewLossCheck("memory", wire.VerdictNo,
-			fmt.Sprintf(format, float64(needed.DiskBytes)/1e6, "disk space", float64(spare.DiskBytes)/1e6))
-	default:
-		return wire.NewLossCheck("memory", wire.VerdictYes, "")
 	}
 }
 

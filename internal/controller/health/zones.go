@@ -66,3 +66,24 @@ func (h *View) endProbationOfOtherZones(slowZone string) {
 		}
 	}
 }
+
+// endProbationsAfterZoneLoss lets a zone that has recovered take owners again while another is down, which may have
+// been the true end of a cut between the two. Later marks stay, because a node can be slow only under load.
+func (h *View) endProbationsAfterZoneLoss() {
+	if !slices.ContainsFunc(h.ListImpairedZones(), h.IsZoneDown) {
+		h.zoneOutage.Stop()
+		return
+	}
+	// A new leader learns of the earlier marks with the first reports.
+	markDeadline := h.zoneOutage.Start(h.clock.Now()) + h.policy.SilenceTimeout
+	for _, zone := range h.ListZones() {
+		if !h.IsZoneSlow(zone) {
+			continue
+		}
+		for _, n := range h.ListZone(zone) {
+			if health := h.GetHealth(n); health.IsSlow && h.HasRecentReport(n) && !h.HasSymptom(n) && health.DetectedAt <= markDeadline {
+				h.endProbation(n)
+			}
+		}
+	}
+}

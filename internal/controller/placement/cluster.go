@@ -22,6 +22,10 @@ type Node struct {
 	Zone, Rack, Machine string
 	// IsEligible is set if the node may receive copies and ownership.
 	IsEligible bool
+	// FallbackRank, unless it is 0, lets a node that is not eligible take a repair that no eligible one can. The lowest goes first.
+	FallbackRank int
+	// IsExpected is set if the node is not eligible or has a cut, but probably not for long.
+	IsExpected bool
 	// OwnerLimit, unless it is 0, is the owner count up to which handovers may bring the node.
 	OwnerLimit int
 	// ReplicaLoad is the rate of the reads that the node serves as a replica.
@@ -106,9 +110,9 @@ type Cluster struct {
 	partitionByID map[routing.Partition]*partition
 	// eligible holds the eligible nodes by rising copy count, and eligibleByRack holds them by rack first.
 	eligible, eligibleByRack *btree.BTreeG[*node]
-	// zoneCount, rackCount and machineCount count the failure domains that have an eligible node.
-	zoneCount, rackCount, machineCount int
-	eligibleCountsByZone               map[int]int
+	// These count the eligible nodes of each failure domain that has one.
+	eligibleCountsByZone, eligibleCountsByRack, eligibleCountsByMachine map[int]int
+	fallbackNodes, expectedNodes                                        []*node
 }
 
 // NewCluster returns a model. nodes must include every member of partitions.
@@ -141,8 +145,7 @@ func hasFewerCopies(a, b *node) bool {
 
 func (c *Cluster) addNodes(nodes []Node) {
 	zones, racks, machines := map[string]int{}, map[[2]string]int{}, map[string]int{}
-	eligibleRacks, eligibleMachines := map[int]bool{}, map[int]bool{}
-	c.eligibleCountsByZone = map[int]int{}
+	c.eligibleCountsByZone, c.eligibleCountsByRack, c.eligibleCountsByMachine = map[int]int{}, map[int]int{}, map[int]int{}
 	hasAllZones := !slices.ContainsFunc(nodes, func(n Node) bool { return n.IsEligible && n.Zone == "" })
 	for index, description := range nodes {
 		// A node without a zone shares none, so a rolling restart that adds the zones moves no copy needlessly.
@@ -160,13 +163,19 @@ func (c *Cluster) addNodes(nodes []Node) {
 			n.machine = internName(machines, n.Machine)
 		}
 		if n.IsEligible {
-			eligibleRacks[n.rack], eligibleMachines[n.machine] = true, true
 			c.eligibleCountsByZone[n.zone]++
+			c.eligibleCountsByRack[n.rack]++
+			c.eligibleCountsByMachine[n.machine]++
+		}
+		if n.FallbackRank != 0 {
+			c.fallbackNodes = append(c.fallbackNodes, n)
+		}
+		if n.IsExpected {
+			c.expectedNodes = append(c.expectedNodes, n)
 		}
 		c.nodes = append(c.nodes, n)
 		c.nodesByID[n.ID] = n
 	}
-	c.zoneCount, c.rackCount, c.machineCount = len(c.eligibleCountsByZone), len(eligibleRacks), len(eligibleMachines)
 }
 
 func internName[Name comparable](numbers map[Name]int, name Name) int {

@@ -50,7 +50,41 @@ func (c *Cluster) getMinConflict(memberCount int) int {
 		}
 		return max(memberCount-domainCount, 0)
 	}
-	return countPairs(c.rackCount) + zoneConflict*countPairs(c.zoneCount) + machineConflict*countPairs(c.machineCount)
+	return countPairs(len(c.eligibleCountsByRack)) + zoneConflict*countPairs(len(c.eligibleCountsByZone)) +
+		machineConflict*countPairs(len(c.eligibleCountsByMachine))
+}
+
+// getMinAddedConflict returns a lower bound on the conflict of an eligible node with kept, which need not be eligible.
+func (c *Cluster) getMinAddedConflict(kept []*node) int {
+	countPairs := func(eligibleCounts map[int]int, getDomain func(*node) int) int {
+		if len(eligibleCounts) > len(kept) {
+			return 0
+		}
+		minCount := len(kept)
+		for domain := range eligibleCounts {
+			count := 0
+			for _, member := range kept {
+				if getDomain(member) == domain {
+					count++
+				}
+			}
+			minCount = min(minCount, count)
+		}
+		return minCount
+	}
+	return countPairs(c.eligibleCountsByRack, func(n *node) int { return n.rack }) +
+		zoneConflict*countPairs(c.eligibleCountsByZone, func(n *node) int { return n.zone }) +
+		machineConflict*countPairs(c.eligibleCountsByMachine, func(n *node) int { return n.machine })
+}
+
+// Constraints restricts the node that replaces a member.
+type Constraints struct {
+	// ExcludedZone, unless it is empty, has no candidate.
+	ExcludedZone string
+	// UnreachableZone, unless it is empty, has only nodes that count as cut from the owner.
+	UnreachableZone string
+	// IsRepair is set if the member does not work. Nodes with a FallbackRank are then candidates, and no node is waited for.
+	IsRepair bool
 }
 
 // vacancy describes the search for a member that joins kept.
@@ -61,73 +95,93 @@ type vacancy struct {
 	// requiredPeers must reach the member, unless no other is eligible.
 	requiredPeers []*node
 	size          Size
-	// excludedZone, unless it is empty, has no candidate.
-	excludedZone string
+	Constraints
 }
 
-// findMember returns the best eligible node with space for v, or nil. It minimizes, in this order: the cuts to
-// requiredPeers, the conflict, the cuts to kept, the copies beyond an even share, the cost in peers, and the copy count.
+// admits reports whether n could fill v if it were eligible.
+func (v *vacancy) admits(n *node) bool {
+	return n != v.replaced && !slices.Contains(v.kept, n) && n.hasSpace(v.size) && (v.ExcludedZone == "" || n.Zone != v.ExcludedZone)
+}
+
+// findMember returns the best eligible node with space for v, or nil. It minimizes, in this order: the cuts to requiredPeers,
+// the FallbackRank, the conflict, the cuts to kept, the copies beyond an even share, the cost in peers, and the copy count.
 func (c *Cluster) findMember(v vacancy) *node {
 	kept := v.kept
 	var best *node
-	var bestScore [6]float64
+	var bestScore [7]float64
 	consider := func(n *node) {
-		if !n.IsEligible || n == v.replaced || slices.Contains(kept, n) || !n.hasSpace(v.size) ||
-			v.excludedZone != "" && n.Zone == v.excludedZone {
+		if !n.IsEligible && (!v.IsRepair || n.FallbackRank == 0) || !v.admits(n) {
 			return
+		}
+		cutCount := countCuts(n, v.requiredPeers...)
+		if v.UnreachableZone != "" && n.Zone == v.UnreachableZone {
+			cutCount = max(cutCount, 1)
 		}
 		excessCount, peerCost := max(n.copyCount+1-c.getEvenCopyCount(n), 0), getJoinCost(n, kept, 1)
 		if v.replaced == nil {
 			excessCount, peerCost = n.copyCount, -peerCost
 		}
 		score := [...]float64{
-			float64(countCuts(n, v.requiredPeers...)), float64(getConflict(n, kept)), float64(countCuts(n, kept...)),
+			float64(cutCount), float64(n.FallbackRank), float64(getConflict(n, kept)), float64(countCuts(n, kept...)),
 			float64(excessCount), peerCost, float64(n.copyCount),
 		}
 		if best == nil || slices.Compare(score[:], bestScore[:]) < 0 {
 			best, bestScore = n, score
 		}
 	}
-	minConflict := max(c.getMinConflict(len(kept)+1)-getTotalConflict(kept), 0)
+	minConflict := c.getMinAddedConflict(kept)
 	scannedCount := 0
 	c.eligible.Scan(func(n *node) bool {
 		consider(n)
 		scannedCount++
-		return best == nil || slices.Compare(bestScore[:3], []float64{0, float64(minConflict), 0}) > 0 || scannedCount < candidateCount
+		return best == nil || slices.Compare(bestScore[:4], []float64{0, 0, float64(minConflict), 0}) > 0 || scannedCount < candidateCount
 	})
 	if v.replaced != nil {
 		for _, peer := range slices.Concat(kept[0].listPeers(), kept[1].listPeers()) {
 			consider(peer.node)
 		}
 	}
+	for _, n := range c.fallbackNodes {
+		consider(n)
+	}
 	return best
 }
 
-// getEvenCopyCount returns the copies that the eligible node n holds at least once the cluster is balanced.
+// getEvenCopyCount returns the copies that n holds at least once the cluster is balanced.
 func (c *Cluster) getEvenCopyCount(n *node) int {
-	if c.zoneCount == CopyCount {
+	switch {
+	case !n.IsEligible:
+		return 0
+	case len(c.eligibleCountsByZone) == CopyCount:
 		return len(c.partitions) / c.eligibleCountsByZone[n.zone]
+	default:
+		return CopyCount * len(c.partitions) / c.eligible.Len()
 	}
-	return CopyCount * len(c.partitions) / c.eligible.Len()
 }
 
-// Replace moves the copy of a partition off the member from, to a node outside excludedZone unless that is empty.
-// It returns false if no node can take it. A node that the owner does not reach is the last candidate.
-func (c *Cluster) Replace(id routing.Partition, from ids.Node, excludedZone string) (Move, bool) {
+// Replace moves the copy of a partition off the member from. A node that the owner does not reach is the last candidate.
+// move.To is 0 if no node can take the copy, or if the move waits for expected, which would keep the copies further apart.
+func (c *Cluster) Replace(id routing.Partition, from ids.Node, constraints Constraints) (move Move, expected ids.Node) {
 	p, source := c.partitionByID[id], c.nodesByID[from]
 	kept := p.getOtherMembers(source)
-	destination := c.findMember(vacancy{kept[:], source, p.members[:1], p.Size, excludedZone})
+	v := vacancy{kept[:], source, p.members[:1], p.Size, constraints}
+	destination := c.findMember(v)
 	if destination == nil {
-		return Move{}, false
+		return Move{}, 0
 	}
-	return c.moveCopy(p, source, destination), true
+	for _, n := range c.expectedNodes {
+		if !v.IsRepair && getConflict(n, v.kept) < getConflict(destination, v.kept) && v.admits(n) {
+			return Move{}, n.ID
+		}
+	}
+	return c.moveCopy(p, source, destination), 0
 }
 
 // FindReplacement returns the node that should take the place of from among members, or 0. It leaves the model unchanged.
 func (c *Cluster) FindReplacement(members [CopyCount]ids.Node, from ids.Node) ids.Node {
 	source := c.nodesByID[from]
 	kept := c.newPartition(Partition{Members: members}).getOtherMembers(source)
-	if destination := c.findMember(vacancy{kept: kept[:], replaced: source}); destination != nil {
+	if destination := c.findMember(vacancy{kept: kept[:], replaced: source, Constraints: Constraints{IsRepair: true}}); destination != nil {
 		return destination.ID
 	}
 	return 0

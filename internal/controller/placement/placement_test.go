@@ -120,11 +120,11 @@ func TestOwnershipPassesAlongAChain(t *testing.T) {
 func TestReplaceNeedsAnotherEligibleNode(t *testing.T) {
 	nodes := newNodes(4, 4, 1)
 	partitions := []Partition{{ID: 1, Members: [CopyCount]ids.Node{1, 2, 3}}}
-	if move, _ := NewCluster(nodes, partitions).Replace(1, 1, ""); move != (Move{Partition: 1, From: 1, To: 4, Owner: 4}) {
+	if move, _ := NewCluster(nodes, partitions).Replace(1, 1, Constraints{}); move != (Move{Partition: 1, From: 1, To: 4, Owner: 4}) {
 		t.Errorf("move %v, expected node 4 to replace the owner", move)
 	}
 	nodes[3].IsEligible = false
-	if move, exists := NewCluster(nodes, partitions).Replace(1, 1, ""); exists {
+	if move, _ := NewCluster(nodes, partitions).Replace(1, 1, Constraints{}); move.To != 0 {
 		t.Errorf("move %v, expected none", move)
 	}
 }

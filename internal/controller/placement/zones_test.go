@@ -48,7 +48,7 @@ func (c *zonedCluster) setNodes(nodeCount int, lostZone string) {
 	for _, p := range c.partitions {
 		for _, member := range p.members {
 			if !member.IsEligible {
-				c.Replace(p.ID, member.ID, "")
+				c.Replace(p.ID, member.ID, Constraints{})
 				c.moveCount++
 			}
 		}
@@ -131,10 +131,21 @@ func TestReplaceSkipsANodeWithoutSpace(t *testing.T) {
 	nodes[3].FreeSpace, nodes[4].FreeSpace = Size{MemoryBytes: 99, DiskBytes: 1000}, Size{MemoryBytes: 150, DiskBytes: 1000}
 	size, members := Size{MemoryBytes: 100, DiskBytes: 100}, [CopyCount]ids.Node{1, 2, 3}
 	c := NewCluster(nodes, []Partition{{ID: 1, Members: members, Size: size}, {ID: 2, Members: members, Size: size}})
-	if move, _ := c.Replace(1, 3, ""); move.To != 5 {
+	if move, _ := c.Replace(1, 3, Constraints{}); move.To != 5 {
 		t.Errorf("move %v, expected one to node 5", move)
 	}
-	if move, exists := c.Replace(2, 3, ""); exists {
+	if move, _ := c.Replace(2, 3, Constraints{}); move.To != 0 {
 		t.Errorf("move %v, expected none", move)
+	}
+}
+
+func TestRepairFindsItsZoneWhileAnotherHasNoEligibleNode(t *testing.T) {
+	nodes := []Node{{ID: 1, Zone: "a"}, {ID: 2, Zone: "b"}, {ID: 3, Zone: "c"}, {ID: 4, Zone: "a", IsEligible: true}, {ID: 5, Zone: "b"}, {ID: 6, Zone: "c"}}
+	for len(nodes) < 6+2*candidateCount {
+		nodes = append(nodes, Node{ID: ids.Node(len(nodes) + 1), Zone: "c", IsEligible: true})
+	}
+	partitions := []Partition{{ID: 1, Members: [CopyCount]ids.Node{2, 1, 3}}, {ID: 2, Members: [CopyCount]ids.Node{4, 5, 6}}}
+	if move, _ := NewCluster(nodes, partitions).Replace(1, 1, Constraints{IsRepair: true}); move.To != 4 {
+		t.Errorf("move %+v, expected one to node 4, although the nodes of zone c have fewer copies", move)
 	}
 }

@@ -78,7 +78,7 @@ func (r *round) startMoves(moves []placement.Move, reason string) (hasMoves bool
 
 // isStable reports whether n has worked for long enough that balancing may give something to it.
 func (r *round) isStable(n *state.Node) bool {
-	return r.CanReceive(n) && !r.health.GetHealth(n).IsSlow &&
+	return r.CanReceive(n) && !r.health.GetHealth(n).IsSlow && r.now >= r.GetPlanning(n).balancingResumesAt &&
 		r.hasPassed(max(r.health.GetHealth(n).LastUnhealthyAt, r.GetPlanning(n).failedAt)+r.policy.BalanceDelay<<r.GetPlanning(n).flapCount)
 }
 

@@ -38,7 +38,9 @@ func (r *reconciler) hasLostRevision(p *state.Partition) bool {
 }
 
 func (r *reconciler) isExclusionDue(p *state.Partition) bool {
-	return r.GetProgress(p).MissingMember != 0 &&
+	// A member that is only stuck can report that it is current, which would end each exclusion.
+	missing := r.FindNode(r.GetProgress(p).MissingMember)
+	return missing != nil && (!r.health.IsStuck(p, missing) || !r.health.CanAcknowledge(r.GetNode(p.Info.Active.Owner), missing)) &&
 		r.queue.hasElapsed(p, r.GetProgress(p).missingAt, r.policy.SettleDelay)
 }
 

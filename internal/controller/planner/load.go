@@ -27,7 +27,9 @@ type nodeLoad struct {
 	isBusy bool
 }
 
-func (r *round) getMinHandoverLoad() float64 { return r.policy.BusyRequestRate / handoverRateDivisor }
+func (c *planning) getMinHandoverLoad() float64 {
+	return c.policy.BusyRequestRate / handoverRateDivisor
+}
 
 // smoothLoads moves the loads of the partitions and nodes toward the reported request rates.
 func (r *round) smoothLoads(elapsed time.Duration) {

@@ -55,14 +55,7 @@ func isNeverMovable(*state.Partition) bool { return false }
 
 // findReplacement returns the node that replaces gone among members, or 0. A draining node is the last candidate.
 func (b *ModelBuilder) findReplacement(members []uint32, gone uint32) ids.Node {
-	placed := ToPlacementMembers(members[0], members)
-	replacement := b.GetModel().FindReplacement(placed, ids.Node(gone))
-	if replacement != 0 ||
-		!slices.ContainsFunc(b.Nodes, func(n *state.Node) bool { return n.IsDraining && b.canReceiveRepair(n) }) {
-		return replacement
-	}
-	model := b.buildModel(b.Partitions.List(), b.canReceiveRepair, isNeverMovable, 1)
-	return model.FindReplacement(placed, ids.Node(gone))
+	return b.GetModel().FindReplacement(ToPlacementMembers(members[0], members), ids.Node(gone))
 }
 
 // ToPlacementMembers returns members, rotated so that owner is the first.
@@ -79,7 +72,7 @@ func (c *planning) describeNodes(isEligible func(*state.Node) bool) []placement.
 	for index, n := range c.Nodes {
 		nodes[index] = placement.Node{
 			ID: ids.Node(n.Info.Node), Zone: n.Info.Zone, Rack: n.Rack, Machine: n.Machine,
-			IsEligible: isEligible(n), OwnerLimit: c.getOwnerLimit(n),
+			IsEligible: isEligible(n), FallbackRank: c.getFallbackRank(n), IsExpected: c.isExpected(n), OwnerLimit: c.getOwnerLimit(n),
 			ReplicaLoad: c.GetPlanning(n).replicaLoad, IsBusy: c.GetPlanning(n).isBusy, CutPeers: c.health.ListCutPeers(n),
 		}
 	}

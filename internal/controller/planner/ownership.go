@@ -91,7 +91,8 @@ func (r *reconciler) chooseSuccessor(p *state.Partition, s *situation, report *w
 		// A slow owner can report every follower as out of sync, and a silent one reports nothing.
 		isReady := report != nil && r.health.IsInSync(p, report, n) || (report == nil || s.Members[0].IsSlow) &&
 			r.health.CanAcknowledge(owner, n) && r.health.FindCopy(n, p).GetIsCurrent()
-		s.Members[index].CanReplace = r.canReplace(p, n)
+		// An owner that returns its excess gives up the third copy.
+		s.Members[index].CanReplace = r.canReplace(p, n) || n == r.getShedSuccessor(p) && r.GetProgress(p).shedding.isExcess
 		s.Members[index].CanSucceed = isReady && (s.Members[0].IsStopping || !r.health.HasUndividedRecords(p, n)) &&
 			r.successors.canActivate(p, n, draft) && !r.mayServeDivergedCopy(p, n)
 	}
@@ -106,28 +107,21 @@ func (r *reconciler) chooseSuccessor(p *state.Partition, s *situation, report *w
 	return successor, defect
 }
 
-// wouldOwnTooMuch reports whether successor lacks no member, so that it would keep the partition for as long as the cut lasts,
-// and already owns what it would after the loss of a node. A cluster is sized for no more, and service matters more than a third copy.
-func (r *reconciler) wouldOwnTooMuch(s *situation, successor *state.Node) bool {
-	index := slices.Index(s.nodes[:], successor)
-	return !s.LacksMember(index) && r.GetPlanning(successor).OwnerCount*(r.CountStayingNodes(nil)-1) >= r.Partitions.Len()
-}
-
 // canReplace reports whether the member n, as the owner of p, could send a copy to a spare node that a staying member reaches.
-func (r *reconciler) canReplace(p *state.Partition, n *state.Node) bool {
-	active, progress, learner := p.Info.Active, r.GetProgress(p), r.FindNode(p.Plan.GetLearner())
-	owner := r.health.GetHealth(r.GetNode(active.Owner))
+func (c *planning) canReplace(p *state.Partition, n *state.Node) bool {
+	active, progress, learner := p.Info.Active, c.GetProgress(p), c.FindNode(p.Plan.GetLearner())
+	owner := c.health.GetHealth(c.GetNode(active.Owner))
 	// An owner that was slow when it took over was the last resort. The expiry of a retained cut must not end its transfer.
 	isLearnerFixed := learner != nil && owner.IsSlow && progress.epochProgress.changedAt > owner.DetectedAt
-	return r.health.HasRecentReport(n) && slices.ContainsFunc(r.Nodes, func(spare *state.Node) bool {
+	return c.health.HasRecentReport(n) && slices.ContainsFunc(c.Nodes, func(spare *state.Node) bool {
 		if slices.Contains(active.Members, spare.Info.Node) || isLearnerFixed && spare != learner ||
-			spare.IsDraining && progress.MissingMember == 0 || !r.health.CanHoldCopy(spare) {
+			spare.IsDraining && progress.MissingMember == 0 || !c.health.CanHoldCopy(spare) {
 			return false
 		}
 		// Only a transfer renews the evidence of a cut, so the owner tries one before it gives up the partition.
-		return n.Info.Node == active.Owner && learner == nil || !r.health.HasKnownCut(n, spare) &&
+		return n.Info.Node == active.Owner && learner == nil || !c.health.HasKnownCut(n, spare) &&
 			slices.ContainsFunc(active.Members, func(id uint32) bool {
-				return id != p.Plan.GetReplaced() && !r.health.HasKnownCut(r.GetNode(id), spare)
+				return id != p.Plan.GetReplaced() && !c.health.HasKnownCut(c.GetNode(id), spare)
 			})
 	})
 }
@@ -179,13 +173,14 @@ func (r *reconciler) lacksZone(p *state.Partition) bool {
 	})
 }
 
-// trackMissingMember keeps the time since which the owner of p has lacked one member.
+// trackMissingMember keeps the time since which the owner of p has lacked one member, or has been unable to bring it in sync.
 func (r *reconciler) trackMissingMember(p *state.Partition, s *situation) {
 	progress, missing := r.GetProgress(p), uint32(0)
+	stuckFollowers := r.health.FindServingReport(p).GetStuckFollowers()
 	for index, n := range s.nodes {
 		// Only the owner's next report can refute its last one.
 		wasMissing := n.Info.Node == progress.MissingMember
-		if s.Lacks(0, index) && (missing == 0 || wasMissing) ||
+		if (s.Lacks(0, index) || slices.Contains(stuckFollowers, n.Info.Node)) && (missing == 0 || wasMissing) ||
 			wasMissing && slices.Contains(r.health.GetReport(s.nodes[0]).GetUnreachablePeers(), n.Info.Node) {
 			missing = n.Info.Node
 		}

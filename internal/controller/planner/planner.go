@@ -40,7 +40,7 @@ func New(view *health.View, clock state.Clock, policy *policy.Policy, logger *sl
 	l.Successors = &SuccessorSelector{planning: shared, models: l.Models}
 	l.Restorer = &RestoreDriver{planning: shared, proposer: l.Proposer}
 	l.balancer = &balancer{
-		planning: shared, models: l.Models, proposer: l.Proposer, plannedAt: now, nextPlanningAt: now, joinedAt: now,
+		planning: shared, models: l.Models, successors: l.Successors, proposer: l.Proposer, plannedAt: now, nextPlanningAt: now, joinedAt: now,
 	}
 	l.shedder = &shedder{planning: shared, queue: l.Queue}
 	l.reconciler = &reconciler{
@@ -99,6 +99,9 @@ func (l *Planner) OnPartitionChanged(p *state.Partition) {
 func (l *Planner) OnPlanChanged(p *state.Partition) {
 	l.GetProgress(p).planProgress = progress{changedAt: l.clock.Now()}
 	l.GetProgress(p).learnerCut.Stop()
+	if learner := p.Plan.GetLearner(); learner != 0 {
+		l.GetProgress(p).lastLearner = learner
+	}
 }
 
 // OnEpochBegun restarts the timeout of the latest epoch of p.
@@ -111,6 +114,9 @@ func (l *Planner) OnEpochActivated(p *state.Partition) {
 	current := l.GetProgress(p)
 	if !slices.Contains(p.Info.Active.Members, current.MissingMember) {
 		current.MissingMember = 0
+	}
+	if learner := l.FindNode(current.lastLearner); learner != nil && slices.Contains(p.Info.Active.Members, current.lastLearner) {
+		l.GetPlanning(learner).transferFailureCount = 0
 	}
 	current.attempts, current.epochProgress = attempts{}, progress{changedAt: p.EpochChangedAt}
 }

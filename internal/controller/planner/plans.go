@@ -53,7 +53,9 @@ func (r *reconciler) reconcilePlan(p *state.Partition, report *wire.CopyReport) 
 }
 
 func (r *reconciler) abandonPlan(p *state.Partition, fault string) {
-	r.noteAbort(p)
+	report, learner := r.health.FindServingReport(p), r.FindNode(p.Plan.Learner)
+	r.noteAbort(p, r.clock.Now()-r.GetProgress(p).planProgress.changedAt >= r.policy.PlanTimeout && report != nil && learner != nil &&
+		r.health.CanAcknowledge(r.GetNode(p.Info.Active.Owner), learner) && !r.health.IsInSync(p, report, learner))
 	r.proposer.ProposeChange(p, &wire.PartitionChange{AbortReason: fault})
 	r.logger.Warn("abandoning planned change", "partition", p.Info.Partition, "plan", p.Plan.Reason, "reason", fault)
 }
@@ -126,7 +128,7 @@ func (r *reconciler) isObstructedByMissingMember(p *state.Partition) bool {
 // isRepair reports whether the plan of p replaces a member that does not work.
 func (r *reconciler) isRepair(p *state.Partition) bool {
 	replaced := r.FindNode(p.Plan.Replaced)
-	return replaced != nil && !r.health.CanAcknowledge(r.GetNode(p.Info.Active.Owner), replaced)
+	return replaced != nil && (!r.health.CanAcknowledge(r.GetNode(p.Info.Active.Owner), replaced) || r.health.IsStuck(p, replaced))
 }
 
 // isPlanReady reports whether epoch can be activated at once, leaves no fewer in-sync copies than there are,
@@ -144,12 +146,18 @@ func (r *reconciler) isPlanReady(p *state.Partition, report *wire.CopyReport, ep
 		!r.health.FindCopy(r.GetNode(epoch.Owner), p).GetAwaitsHashComparison() && r.successors.canActivate(p, r.GetNode(epoch.Owner), epoch)
 }
 
-// noteAbort keeps the next round from repeating the plan of p.
-func (r *reconciler) noteAbort(p *state.Partition) {
+// noteAbort keeps the next round from repeating the plan of p. isLearnerTooSlow is set if the plan has timed out
+// although the learner reports no fault.
+func (r *reconciler) noteAbort(p *state.Partition, isLearnerTooSlow bool) {
 	now := r.clock.Now()
 	r.GetProgress(p).retryAt = now + r.policy.BalanceDelay
 	if learner := r.FindNode(p.Plan.Learner); learner != nil {
-		r.GetPlanning(learner).avoidedUntil = r.GetProgress(p).retryAt + r.policy.BalanceDelay
+		r.GetPlanning(learner).balancingResumesAt = r.GetProgress(p).retryAt + r.policy.BalanceDelay
+		if isLearnerTooSlow {
+			r.noteTransferFailures(learner, maxTransferFailures)
+		} else if r.health.DescribeFault(learner) != "" {
+			r.noteTransferFailures(learner, 1)
+		}
 	}
 	if owner := r.FindNode(p.Plan.Owner); owner != nil {
 		r.noteFailure(owner)

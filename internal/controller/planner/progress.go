@@ -36,6 +36,7 @@ type planning struct {
 // NodePlanning is what the planner remembers of a node.
 type NodePlanning struct {
 	nodeLoad
+	receiverHistory
 	IsProposed bool
 	// OwnerCount counts the partitions whose latest epoch, proposed ones included, the node owns.
 	OwnerCount int
@@ -45,8 +46,8 @@ type NodePlanning struct {
 	flapCount int
 	// shedAt is the time at which it last had to hand over a share of its partitions.
 	shedAt time.Duration
-	// avoidedUntil ends the time after a failed transfer in which the node is given no copy.
-	avoidedUntil time.Duration
+	// takesExcessAt is the time before which it owns no more than getPlannedOwnerCount for the sake of third copies.
+	takesExcessAt time.Duration
 }
 
 // GetPlanning returns what the planner remembers of n.
@@ -78,6 +79,8 @@ type PartitionProgress struct {
 	// MissingMember is a member that the serving owner has lacked since missingAt, or 0.
 	MissingMember uint32
 	missingAt     time.Duration
+	// ExpectedReceiver is the node for which the drain of a member has waited in its last attempt, or 0.
+	ExpectedReceiver uint32
 	// memberReturn runs while the excluded member reports that it is current, and reaches the owner.
 	memberReturn policy.Stopwatch
 	// loadPinnedUntil ends the time after a handover for load in which balancing leaves the partition alone.
@@ -100,6 +103,8 @@ type attempts struct {
 	attemptCount    int
 	// timeoutCount counts the epochs that have timed out although the reports showed no obstacle.
 	timeoutCount int
+	// lastLearner is that of the latest plan.
+	lastLearner uint32
 	// learnerCut runs while the present or the planned owner does not reach the learner.
 	learnerCut policy.Stopwatch
 	// hasStalled is set once a new owner was unable to fetch the log.
@@ -129,14 +134,6 @@ func (c *planning) noteFailure(n *state.Node) {
 		c.GetPlanning(n).flapCount = min(c.GetPlanning(n).flapCount+1, health.MaxFlapCount)
 	}
 	c.GetPlanning(n).hasFailed, c.GetPlanning(n).failedAt = true, now
-}
-
-// CanReceive reports whether n may be given a copy.
-func (c *planning) CanReceive(n *state.Node) bool { return !n.IsDraining && c.canReceiveRepair(n) }
-
-// canReceiveRepair reports whether n may be given a copy that no other node can take.
-func (c *planning) canReceiveRepair(n *state.Node) bool {
-	return c.GetPlanning(n).avoidedUntil <= c.clock.Now() && c.health.CanHoldCopy(n)
 }
 
 // IsSettling reports whether p has just changed, or reports about it are still to come.

@@ -117,7 +117,7 @@ func (r *reconciler) reconcileTarget(p *state.Partition) {
 		return
 	}
 	if change.AbortReason != "" {
-		r.noteAbort(p)
+		r.noteAbort(p, mayBeSlow)
 	}
 	r.GetProgress(p).timeoutCount += state.CountIf(mayBeSlow)
 	r.counters.Supersessions++

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/controller/health"
 	"github.com/epochkv/epochkv/internal/controller/placement"
+	"github.com/epochkv/epochkv/internal/controller/policy"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -22,8 +23,9 @@ const drainReason, missingReason = "drain of %s", "repair: %s is missing"
 // balancer gives partitions their plans for repair, drain, splits and balancing. The reconciler executes them.
 type balancer struct {
 	*planning
-	models   *ModelBuilder
-	proposer *Proposer
+	models     *ModelBuilder
+	successors *SuccessorSelector
+	proposer   *Proposer
 
 	plannedAt, nextPlanningAt, nextHandoverAt time.Duration
 	// joinedAt is the time at which the last new node registered.
@@ -31,6 +33,8 @@ type balancer struct {
 	isPlacementProposed bool
 	// consolidatedRevision is the last revision at which no exchange of copies reduced the peers.
 	consolidatedRevision uint64
+	// survivorImbalance runs from the time at which a zone owns too little after another's loss, until no handover improves that.
+	survivorImbalance policy.Stopwatch
 }
 
 // round is one pass of repair and balancing. It is the only work that visits every partition.
@@ -78,7 +82,12 @@ func (b *balancer) runPlanningRound() {
 	b.plannedAt, b.nextPlanningAt = r.now, r.now+b.policy.BalanceDelay
 	r.markBusyNodes()
 	r.countRunningTransfers()
-	if !r.evictMembers() && !b.policy.DisablesBalancing && len(r.allPartitions) > 0 {
+	r.observeReceivers()
+	isBalancing := !b.policy.DisablesBalancing && len(r.allPartitions) > 0
+	if isBalancing && r.balanceAfterZoneLoss() {
+		return
+	}
+	if !r.evictMembers() && isBalancing {
 		r.balance()
 	}
 }
@@ -133,42 +142,42 @@ func (r *round) isIdle(p *state.Partition) bool {
 // evictMembers starts to replace lost, missing and draining members. It returns false if it finds no such move.
 func (r *round) evictMembers() (hasMoves bool) {
 	evictions := r.listEvictions()
-	background := slices.DeleteFunc(slices.Clone(evictions), func(e eviction) bool { return !e.isBackground })
-	urgent := slices.DeleteFunc(evictions, func(e eviction) bool { return e.isBackground })
-	hasMoves, unplaced := r.startEvictions(r.spreadRepairs(urgent), r.CanReceive, 1)
-	// A third copy matters more than a drain, which resumes once another node can take the copy.
-	repairs := slices.DeleteFunc(unplaced, func(e eviction) bool { return !e.isRepair() })
-	if hasRepairs, _ := r.startEvictions(repairs, r.canReceiveRepair, 1); hasMoves || hasRepairs {
+	// A node that has yet to report to a new leader may be the only one in the right zone.
+	if len(evictions) > 0 && !r.health.HasAwaitedReports() && slices.ContainsFunc(r.Nodes, r.health.IsAwaited) {
+		r.schedulePlanning(r.now)
 		return true
 	}
-	hasMoves, _ = r.startEvictions(background, func(n *state.Node) bool {
-		return r.CanReceive(n) && !slices.Contains(r.impairedZones, n.Info.Zone)
-	}, health.BackgroundQuotaShare)
-	return hasMoves
+	background := slices.DeleteFunc(slices.Clone(evictions), func(e eviction) bool { return !e.isBackground })
+	urgent := slices.DeleteFunc(evictions, func(e eviction) bool { return e.isBackground })
+	return r.startEvictions(r.spreadRepairs(urgent), 1) || r.startEvictions(background, health.BackgroundQuotaShare)
 }
 
-// startEvictions moves copies to eligible nodes that stay within quotaShare of their quotas.
-// It returns the evictions for which none is a candidate.
-func (r *round) startEvictions(
-	evictions []eviction, isEligible func(*state.Node) bool, quotaShare float64,
-) (hasMoves bool, unplaced []eviction) {
+// startEvictions moves copies to nodes that stay within quotaShare of their quotas.
+func (r *round) startEvictions(evictions []eviction, quotaShare float64) (hasMoves bool) {
 	if len(evictions) == 0 {
-		return false, nil
+		return false
 	}
-	model := r.models.buildModel(r.allPartitions, isEligible, isNeverMovable, quotaShare)
+	model := r.models.buildModel(r.allPartitions, r.CanReceive, isNeverMovable, quotaShare)
 	for _, e := range evictions {
-		if !r.canSend(e.partition, e.isBackground) {
+		p := e.partition
+		if !r.canSend(p, e.isBackground) {
 			continue
 		}
-		move, exists := model.Replace(e.partition.GetID(), ids.Node(e.member.Info.Node), r.health.FindDispensableZone(e.partition, e.member))
-		if !exists {
-			unplaced = append(unplaced, e)
+		constraints := placement.Constraints{ExcludedZone: r.health.FindDispensableZone(p, e.member), IsRepair: e.isRepair()}
+		if r.health.IsCutFromZone(r.GetNode(p.Info.Active.Owner), e.member.Info.Zone) {
+			constraints.UnreachableZone = e.member.Info.Zone
+		}
+		move, expected := model.Replace(p.GetID(), ids.Node(e.member.Info.Node), constraints)
+		if r.GetProgress(p).ExpectedReceiver = uint32(expected); move.To == 0 {
 			continue
+		}
+		if r.health.IsStuck(p, e.member) {
+			r.noteTransferFailures(e.member, maxTransferFailures)
 		}
 		r.startMove(move, fmt.Sprintf(e.reason, e.member.Info.Name), e.isBackground)
 		hasMoves = true
 	}
-	return hasMoves, unplaced
+	return hasMoves
 }
 
 // listEvictions returns the evictions that are due, the partitions at most risk first.
@@ -181,6 +190,10 @@ func (r *round) listEvictions() []eviction {
 		}
 		if member, reason := r.findEvictedMember(p, delay); member != nil {
 			owner := r.GetNode(p.Info.Active.Owner)
+			// A move that cannot seal would hold a transfer slot until its timeout, again and again, ahead of all others.
+			if !r.successors.canSeal(p, owner, false) {
+				continue
+			}
 			workingCount := state.CountFunc(p.Info.Active.Members, func(id uint32) bool {
 				return r.health.CanAcknowledge(owner, r.GetNode(id))
 			})

@@ -48,6 +48,9 @@ func (s *shedder) relieveStragglersIfDue() {
 	}
 	s.checkedAt = now
 	for _, n := range s.Nodes {
+		if s.health.BadLinks.IsRunning && now >= s.GetPlanning(n).shedAt+shedInterval && s.isStrained(n) {
+			s.returnExcessPartitions(n)
+		}
 		// Load balancing relieves a node with hot keys, but not while a zone is impaired.
 		if s.GetPlanning(n).OwnerCount > 1 && now >= s.GetPlanning(n).shedAt+shedInterval && (s.health.HasExcessMeanDelay(n) ||
 			s.health.IsSaturated(n) && s.health.IsStraggler(n, len(s.health.ListImpairedZones()) > 0)) {
@@ -73,7 +76,7 @@ func (s *shedder) shedPartitions(n *state.Node) {
 			break
 		}
 		addedCounts[successor]++
-		s.GetProgress(p).shedding = shedding{n, successor, now + shedInterval}
+		s.GetProgress(p).shedding = shedding{owner: n, successor: successor, expiresAt: now + shedInterval}
 		s.queue.MarkDirty(p)
 	}
 	if shedCount > 0 {
@@ -110,6 +113,8 @@ func (s *shedder) findShedPartition(
 type shedding struct {
 	owner, successor *state.Node
 	expiresAt        time.Duration
+	// isExcess is set if the owner has taken the partition only to keep its third copy.
+	isExcess bool
 }
 
 // getShedSuccessor returns the member to which the owner of p should hand it over, or nil.

@@ -34,6 +34,51 @@ func (r *round) balanceSurvivors() {
 	}
 }
 
+// balanceAfterZoneLoss evens out the owners if a surviving zone could not take its share in the failovers, as during a
+// probation or a restart. That waits for no repair, which the other survivors' load can postpone. It returns false if it starts no handover.
+func (r *round) balanceAfterZoneLoss() bool {
+	downZones := slices.DeleteFunc(slices.Clone(r.impairedZones), func(zone string) bool { return !r.health.IsZoneDown(zone) })
+	isDue := r.survivorImbalance.IsRunning && r.now >= r.survivorImbalance.StartedAt+r.policy.BalanceDelay
+	if len(downZones) == 0 || !isDue && !r.hasUnderusedSurvivor(downZones) {
+		r.survivorImbalance.Stop()
+		return false
+	}
+	if !r.hasPassed(max(r.survivorImbalance.Start(r.now)+r.policy.BalanceDelay, r.nextHandoverAt)) ||
+		slices.ContainsFunc(r.allPartitions, func(p *state.Partition) bool { return r.GetProgress(p).IsProposed }) {
+		return false
+	}
+	model := r.models.buildModel(r.allPartitions, r.isStable, func(p *state.Partition) bool {
+		return r.isIdle(p) && !slices.ContainsFunc(r.health.ListReplicas(p), func(n *state.Node) bool {
+			return !r.health.IsInSync(p, r.health.FindServingReport(p), n) && (r.isStable(n) || !slices.Contains(downZones, n.Info.Zone))
+		})
+	}, 1)
+	model.IgnoreCutsOf(downZones)
+	model.MinLoad = r.getMinHandoverLoad()
+	if !r.startHandovers(model.BalanceOwners(r.getHandoverLimit()), "balancing owners") {
+		r.survivorImbalance.Stop()
+		return false
+	}
+	return true
+}
+
+// hasUnderusedSurvivor reports whether a zone outside downZones owns less than three quarters of its share of what those zones own.
+func (r *round) hasUnderusedSurvivor(downZones []string) bool {
+	ownerCounts, nodeCounts, totalOwnerCount, totalNodeCount := map[string]int{}, map[string]int{}, 0, 0
+	for _, n := range r.Nodes {
+		if zone := n.Info.Zone; !slices.Contains(downZones, zone) && r.CanReceive(n) && !r.health.GetHealth(n).IsSlow {
+			ownerCounts[zone] += r.GetPlanning(n).OwnerCount
+			nodeCounts[zone]++
+			totalOwnerCount, totalNodeCount = totalOwnerCount+r.GetPlanning(n).OwnerCount, totalNodeCount+1
+		}
+	}
+	for zone, nodeCount := range nodeCounts {
+		if 4*ownerCounts[zone]*totalNodeCount < 3*totalOwnerCount*nodeCount {
+			return true
+		}
+	}
+	return false
+}
+
 // getHandoverLimit returns the number of handovers that balancing may start in this round.
 func (r *round) getHandoverLimit() int {
 	limit := min(max(len(r.allPartitions)/partitionsPerHandover, minHandovers), maxHandovers)

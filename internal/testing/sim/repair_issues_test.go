@@ -8,12 +8,10 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/storage/vfs"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestMemberWhoseDiskCannotStoreItsCopyIsReplaced(t *testing.T) {
 	const repairTimeout, recordCount = 15 * time.Second, bulkRecordCount / 3
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		c, tuning := &s.config, &s.config.nodeTuning
 		c.nodeCount, c.rackCount, c.partitionCount, c.clientCount, c.policy.RepairDelay = 4, 4, 1, 0, time.Second
@@ -30,7 +28,7 @@ func TestMemberWhoseDiskCannotStoreItsCopyIsReplaced(t *testing.T) {
 		s.runFor(repairTimeout)
 		if !slices.Contains(s.getMembers(s.getTarget()), idle) {
 			s.require(!member.findCopy(s.getTarget().Partition).IsCurrent, "%s has stored its copy", member.name)
-			issue.Errorf("the partition has two copies after %v, expected a third on the idle %s", repairTimeout, idle.name)
+			t.Errorf("the partition has two copies after %v, expected a third on the idle %s", repairTimeout, idle.name)
 		}
 		disk.SetCapacity(1 << 30)
 	})
