@@ -23,7 +23,9 @@ func (s *partitionSet) tickTransfers(now time.Duration) {
 
 func (s *partitionSet) handleSnapshotChunk(sender ids.Node, incarnation ids.Incarnation, chunk *wire.SnapshotChunk) {
 	// If the disk's state lasts, both sides time out, and the sender's slot goes to another receiver.
-	if p, r := s.getPeerPartition(chunk.Partition), &s.node.resources; p != nil && !r.isDiskStalled && !r.disk.isBlocking() {
+	// A receipt that began before the next tick handles an ENOSPC would lose the space that it has taken from the reserve.
+	r := &s.node.resources
+	if p := s.getPeerPartition(chunk.Partition); p != nil && !r.isDiskStalled && !r.disk.isBlocking() && !s.hasSpaceError.Load() {
 		s.receiver.HandleChunk(transferPartition{p}, sender, incarnation, chunk)
 	}
 }
