@@ -129,7 +129,7 @@ The experiment's last two rows, three runs each, on a busy machine:
 In those three runs of the second row the correct copy had become the owner. That is the cost: of two copies that differ, the right one waits too.
 The changed copy was the owner in five of eight runs of `TestDivergedOwnerDoesNotServeAfterARestartBesideAnAbsentMember`, and answered no read.
 
-Two cases remain: a copy that diverges in a running process (`TestCopyThatDivergedSinceItsLastComparisonServesNoWrongValue`), and a follower that matches because it has just copied the wrong entry or snapshot.
+Two cases remain: a copy that diverges in a running process (`TestCopyThatDivergedSinceItsLastComparisonServesNoWrongValue`), and a follower that matches because it has just copied the wrong entry or snapshot, which was [narrowed later](bugs/copied-fault-confirms-waiting-owner.md).
 The rule only withholds service, so the models are unchanged.
 
 ## A vote from an earlier epoch

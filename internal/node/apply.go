@@ -111,8 +111,8 @@ func (p *partition) compareStateHash() {
 	}
 	if actual == p.expectedHash {
 		p.matchedHashAt = replication.Position{Epoch: p.expectedHashEpoch, Index: p.expectedHashIndex}
-		p.copy.AcknowledgeStateHash(p.expectedHashEpoch)
 	}
+	p.copy.AcknowledgeStateHash(p.expectedHashEpoch, actual == p.expectedHash)
 	p.shard.counters.HashComparisons++
 	p.awaitsHashComparison = false
 	previousEpoch := p.getHashMismatchEpoch()

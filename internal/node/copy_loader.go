@@ -137,6 +137,7 @@ func (l *copyLoader) finish() error {
 		p.copy.RestoreState(replication.State{
 			Promised: promised, Records: state.Records, HasCopy: true, IsCurrent: state.IsCurrent,
 			IsPartial: state.IsPartial, CopiedIndex: ids.LogIndex(state.CopiedIndex),
+			CopySource: ids.Node(state.CopySource), EarlierCopiedIndex: ids.LogIndex(state.EarlierCopiedIndex),
 		})
 		p.hasHashMismatch, p.comparedHashEpoch = state.HashMismatchEpoch != 0, ids.Epoch(state.HashMismatchEpoch)
 	case errors.Is(l.damage, errInvalidEntry):

@@ -115,14 +115,19 @@ func newDivergedCluster(t *testing.T) *cluster {
 	c := newCluster(t)
 	c.checker.isDisabled = true
 	c.runSteps("write A value=right")
-	var envelope wire.Envelope
-	if err := envelope.UnmarshalVT(bytes.Replace(c.takeMessage("right"), []byte("right"), []byte("wrong"), 1)); err != nil {
-		t.Fatal(err)
-	}
-	envelope.Peer.Appends[0].Checksum = replication.ComputeAppendChecksum(envelope.Peer.Appends[0])
-	c.machines[1].receive(encodeMessage(t, &envelope))
+	c.corruptAppend()
 	c.runSteps("settle A B C")
 	return c
+}
+
+// corruptAppend delivers the append of "right" to B as "wrong", with a valid checksum.
+func (c *cluster) corruptAppend() {
+	var envelope wire.Envelope
+	if err := envelope.UnmarshalVT(bytes.Replace(c.takeMessage("right"), []byte("right"), []byte("wrong"), 1)); err != nil {
+		c.t.Fatal(err)
+	}
+	envelope.Peer.Appends[0].Checksum = replication.ComputeAppendChecksum(envelope.Peer.Appends[0])
+	c.machines[1].receive(encodeMessage(c.t, &envelope))
 }
 
 // readAtReplica returns the response of m to a read of x, which has none if m still holds it after 100 ms.
@@ -201,6 +206,42 @@ func TestRestartedOwnerServesOnlyAfterAReplicaHasMatched(t *testing.T) {
 		if value := c.readAtOwner(c.findMachine(owner), c.machines); value != expected {
 			t.Errorf("%s answers %q after the return of C, expected %q", owner, value, expected)
 		}
+	}
+}
+
+func TestCopyOfAWrongEntryConfirmsNoOwnerBesideAReplicaThatDiffers(t *testing.T) {
+	c := newCluster(t)
+	c.checker.isDisabled, c.clusterVersion = true, uint32(ids.ClusterVersion5)
+	c.runSteps("write A value=right")
+	c.corruptAppend()
+	c.runSteps("settle A B")
+	c.inFlight = nil
+	c.runSteps("restart A B C\nbegin owner=B A B C\nfinish-change A B C")
+	if value := c.readAtOwner(c.machines[1], c.machines); value != "" {
+		t.Errorf("B answers %q after C has copied its entry, expected no value", value)
+	}
+}
+
+func TestCopyOfEntriesThatADifferingReplicaAlsoHasConfirmsTheOwner(t *testing.T) {
+	c := newDivergedCluster(t)
+	c.clusterVersion = uint32(ids.ClusterVersion5)
+	c.runSteps("write A key=y value=missed\nwrite A key=z value=missed\nsettle A B")
+	c.inFlight = nil
+	c.runSteps("restart A B C\nbegin owner=A A B C\nfinish-change A B C")
+	if value := c.readAtOwner(c.machines[0], c.machines); value != "right" {
+		t.Errorf("A answers %q after C has matched, expected %q", value, "right")
+	}
+}
+
+func TestCopyReportsTheSourceOfItsEntriesWithAMismatch(t *testing.T) {
+	c := newDivergedCluster(t)
+	c.clusterVersion = uint32(ids.ClusterVersion5)
+	c.runSteps("write A key=y value=missed\nsettle A B")
+	c.inFlight = nil
+	c.runSteps("restart A B C\nbegin owner=B A B C\nfinish-change A B C\nsettle A B C\nrestart C\nnotify C")
+	report := c.machines[2].getCopyReport()
+	if !report.HasHashMismatch || report.CopiedIndex == 0 || report.CopySource != c.machines[1].number || report.EarlierCopiedIndex != 0 {
+		t.Errorf("C reports {%v} after a restart, expected has_hash_mismatch, and entries from B alone", report)
 	}
 }
 

@@ -99,6 +99,7 @@ func (p *partition) flush(now time.Duration) {
 		p.applyCommitted(now)
 	}
 	p.needsApply = false
+	p.copy.SetAwaitsHashConfirmation(p.awaitsHashComparison && p.shard.clusterVersion >= ids.ClusterVersion5)
 	if p.serving != nil {
 		p.serving.advance(now)
 		p.hasCaughtUp = true

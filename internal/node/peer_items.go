@@ -73,7 +73,7 @@ func (s *shard) handleEpochChangeItems(from ids.Node, incarnation ids.Incarnatio
 	}
 	for _, reply := range message.FetchReplies {
 		if p := s.getPeerPartition(reply.Partition); p != nil {
-			if err := p.copy.HandleFetchReply(reply); err != nil {
+			if err := p.copy.HandleFetchReply(from, reply); err != nil {
 				return fmt.Errorf("fetch reply for partition %d from node %d: %w", p.id, from, err)
 			}
 		}

@@ -135,6 +135,9 @@ func (p *partition) updateReport() {
 	r.HasHashMismatch, r.HashMismatchEpoch = p.hasHashMismatch && p.comparedHashEpoch == state.Promised, uint64(p.getHashMismatchEpoch())
 	r.AwaitsHashComparison = p.awaitsHashComparison || p.hasHashMismatch && !r.HasHashMismatch
 	r.IsPartial, r.CopiedIndex, r.HashMatchedIndex = state.IsPartial, uint64(state.CopiedIndex), 0
+	if r.CopySource, r.EarlierCopiedIndex = 0, 0; r.HasHashMismatch {
+		r.CopySource, r.EarlierCopiedIndex = uint32(state.CopySource), uint64(state.EarlierCopiedIndex)
+	}
 	if p.matchedHashAt.Epoch == state.Promised {
 		r.HashMatchedIndex = uint64(p.matchedHashAt.Index)
 	}

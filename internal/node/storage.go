@@ -91,6 +91,7 @@ func encodeStates(partitions []*partition) (states []*wire.CopyState) {
 		states = append(states, &wire.CopyState{
 			Partition: uint64(p.id), PromisedEpoch: uint64(state.Promised), Records: state.Records,
 			HasCopy: state.HasCopy, IsCurrent: state.IsCurrent, IsPartial: state.IsPartial, CopiedIndex: uint64(state.CopiedIndex),
+			CopySource: uint32(state.CopySource), EarlierCopiedIndex: uint64(state.EarlierCopiedIndex),
 			SnapshotName: file.name, SnapshotPosition: file.position.Encode(),
 			ReplayOffset: uint64(p.files.replayOffset), HashMismatchEpoch: uint64(p.getHashMismatchEpoch()),
 		})

@@ -90,6 +90,9 @@ type State struct {
 	// CopiedIndex is the index up to which the copy may hold another member's snapshot or stored entries,
 	// and so repeat a fault of that member.
 	CopiedIndex ids.LogIndex
+	// CopySource, unless 0, is the only node from which the copy has taken stored entries above EarlierCopiedIndex.
+	CopySource         ids.Node
+	EarlierCopiedIndex ids.LogIndex
 }
 
 // Copy is one node's part in one partition. After any call but a query, the caller must call Flush.
@@ -180,12 +183,16 @@ func (c *Copy) MarkRecovering() { c.state.IsCurrent, c.isCurrentDurable = false,
 // MarkPartial follows MarkRecovering if the disk is known to have lost data.
 func (c *Copy) MarkPartial() { c.state.IsPartial = c.state.HasCopy }
 
-// raiseCopiedIndex records that the entries up to index may come from another member's disk.
-func (c *Copy) raiseCopiedIndex(index ids.LogIndex) {
-	if index > c.state.CopiedIndex {
-		c.state.CopiedIndex = index
-		c.writeState()
+// raiseCopiedIndex records that the entries up to index may come from the disk of source.
+func (c *Copy) raiseCopiedIndex(source ids.Node, index ids.LogIndex) {
+	s := &c.state
+	if source != s.CopySource {
+		s.CopySource, s.EarlierCopiedIndex = source, s.CopiedIndex
+	} else if index <= s.CopiedIndex {
+		return
 	}
+	s.CopiedIndex = max(s.CopiedIndex, index)
+	c.writeState()
 }
 
 // markCurrent records that the log in memory has caught up with an owner.

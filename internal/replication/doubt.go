@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/wire"
@@ -17,6 +18,15 @@ import (
 
 // isInDoubt reports whether sealed has begun before the doubt of the owner's epoch.
 func (o *owner) isInDoubt(sealed *wire.EpochInfo) bool { return sealed.Doubt != o.epoch.Doubt }
+
+// getAppendDoubt returns the doubt with which the owner's followers become current. If its node knows another than its epoch
+// has, that is none: a controller with images from before the first doubt can have registered a follower with that of the epoch.
+func (c *Copy) getAppendDoubt() uint64 {
+	if c.owner.epoch.Doubt != c.config.Doubt {
+		return math.MaxUint64
+	}
+	return c.config.Doubt
+}
 
 // HasSeenDoubt reports whether an earlier incarnation has stored an epoch with doubt. If not, the controller can have lost
 // the declaration that this node is lost, or its later run on another disk, so the node's marker proves nothing.

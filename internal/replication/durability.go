@@ -16,8 +16,9 @@ type syncPoint struct {
 	// acknowledgeTo, if set, is the owner that learns of matchIndex. It can be this node.
 	acknowledgeTo ids.Node
 	matchIndex    ids.LogIndex
-	// matchedHashEpoch, if set, is the epoch whose owner learns that its state hash has matched.
-	matchedHashEpoch ids.Epoch
+	// comparedHashEpoch, if set, is the epoch whose owner learns hasMatchedHash, the result of a comparison with its state hash.
+	comparedHashEpoch ids.Epoch
+	hasMatchedHash    bool
 	// sealer, if set, is the new owner that learns of last. It can be this node.
 	sealer ids.Node
 	last   Position
@@ -84,12 +85,15 @@ func (c *Copy) acknowledge(point syncPoint) {
 	reply := c.config.Peers.AddAppendReply(point.acknowledgeTo)
 	reply.Partition, reply.Epoch = uint64(c.partition), uint64(point.state.Promised)
 	reply.Index, reply.IsCurrent = uint64(point.matchIndex), point.state.IsCurrent
-	reply.HasMatchedHash = point.matchedHashEpoch == point.state.Promised
+	isCompared := point.comparedHashEpoch == point.state.Promised
+	reply.HasMatchedHash, reply.HasMismatchedHash = isCompared && point.hasMatchedHash, isCompared && !point.hasMatchedHash
 	c.addCredits(reply)
 }
 
-// AcknowledgeStateHash makes the next acknowledgement tell the owner of epoch that this copy has the same state hash.
-func (c *Copy) AcknowledgeStateHash(epoch ids.Epoch) { c.nextSync.matchedHashEpoch = epoch }
+// AcknowledgeStateHash makes the next acknowledgement tell the owner of epoch whether this copy has the same state hash.
+func (c *Copy) AcknowledgeStateHash(epoch ids.Epoch, isEqual bool) {
+	c.nextSync.comparedHashEpoch, c.nextSync.hasMatchedHash = epoch, isEqual
+}
 
 // requestAcknowledgement tells owner, once the log is durable, that it matches up to index.
 func (c *Copy) requestAcknowledgement(owner ids.Node, index ids.LogIndex) {

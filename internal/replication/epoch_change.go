@@ -121,12 +121,15 @@ func (c *Copy) stall() {
 	c.config.Counters.Stalls++
 }
 
-// HandleFetchReply receives part of the log to be adopted.
-func (c *Copy) HandleFetchReply(message *wire.FetchReply) error {
+// HandleFetchReply receives part of the log to be adopted, or to be compared.
+func (c *Copy) HandleFetchReply(from ids.Node, message *wire.FetchReply) error {
 	if err := validateReceived(message.Entries, message.Checksum, computeFetchReplyChecksum(message)); err != nil {
 		return err
 	}
 	o := c.getOwner(message.Epoch)
+	if o != nil && o.hashConfirmation.isPending() && from == o.hashConfirmation.witness {
+		c.compareWitnessEntries(message)
+	}
 	if o == nil || o.phase != PhaseFetching {
 		return nil
 	}
@@ -140,7 +143,10 @@ func (c *Copy) HandleFetchReply(message *wire.FetchReply) error {
 			o.adoption.needsSnapshot = previous.Index > o.adoption.fetchedIndex && !c.log.Contains(previous)
 			return nil
 		}
-		c.raiseCopiedIndex(o.adoption.best.Index)
+		c.raiseCopiedIndex(o.adoption.source, o.adoption.best.Index)
+		if source := o.findFollower(from); source != nil {
+			source.comparison.copied.addEntries(previous.Index)
+		}
 		o.adoption.fetchedIndex = last
 		o.progressCount++
 		c.continueAdoption()

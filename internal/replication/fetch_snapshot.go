@@ -52,6 +52,9 @@ func (c *Copy) CountFetchProgress(node ids.Node) {
 func (c *Copy) resumeAdoption() {
 	o := c.owner
 	o.phase, o.adoption.needsSnapshot, o.adoption.fetchedIndex = PhaseFetching, false, c.commitIndex
+	if source := o.findFollower(o.adoption.source); source != nil {
+		source.comparison.copied.hasSnapshot = true
+	}
 	o.progressCount++
 	c.continueAdoption()
 }

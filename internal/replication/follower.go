@@ -59,6 +59,7 @@ type follower struct {
 	sentCommitIndex, sentReleaseIndex ids.LogIndex
 	// hasStateHash is cleared to send it the owner's state hash as soon as it streams.
 	hasStateHash bool
+	comparison   hashComparison
 }
 
 func (c *Copy) setLearners(learners []uint32) {
@@ -81,6 +82,7 @@ func (c *Copy) refreshFollower(f *follower) {
 		*f = follower{
 			node: f.node, isMember: f.isMember, isLeaving: f.isLeaving, incarnation: incarnation, catchUpIndex: last,
 			sentIndex: first, windowIndex: first, needsMessage: true, waitingSince: c.config.Peers.Now(),
+			comparison: f.comparison,
 		}
 	}
 }
@@ -90,7 +92,9 @@ func (c *Copy) sendToFollowers() {
 	if o.startIndex == 0 {
 		return
 	}
-	c.releaseIndex = o.durableIndex
+	if c.releaseIndex = o.durableIndex; o.hashConfirmation.isPending() {
+		c.releaseIndex = 0
+	}
 	for index := range o.followers {
 		f := &o.followers[index]
 		c.refreshFollower(f)
@@ -177,7 +181,7 @@ func (c *Copy) sendAppend(f *follower, entries []byte) {
 	message.Epoch, message.CatchUpIndex = o.epoch.Number, uint64(f.catchUpIndex)
 	message.HashIndex, message.StateHash, message.Doubt = 0, 0, 0
 	if !f.isCurrent {
-		message.Doubt = o.epoch.Doubt
+		message.Doubt = c.getAppendDoubt()
 	}
 	if !f.hasStateHash && o.hashIndex != 0 {
 		message.HashIndex, message.StateHash, f.hasStateHash = uint64(o.hashIndex), o.stateHash, f.state == stateStreaming
@@ -228,7 +232,10 @@ func (c *Copy) HandleAppendReply(from ids.Node, message *wire.AppendReply) {
 		c.handleRejection(f, index, message)
 		return
 	}
-	f.isCurrent, o.isHashConfirmed = f.isCurrent || message.IsCurrent, o.isHashConfirmed || message.HasMatchedHash
+	f.isCurrent = f.isCurrent || message.IsCurrent
+	if message.HasMatchedHash || message.HasMismatchedHash {
+		c.handleHashComparison(f, message.HasMatchedHash)
+	}
 	c.acceptCredits(f, message)
 	if index > f.matchIndex {
 		c.countStoredEntries(f, index)
@@ -253,10 +260,11 @@ func (c *Copy) handleRejection(f *follower, index ids.LogIndex, message *wire.Ap
 		f.isCurrent = false
 	}
 	if message.NeedsSnapshot || hint > c.log.LastIndex() || hint < base && index <= base {
-		f.state, f.matchIndex = stateNeedsSnapshot, 0
+		f.state, f.matchIndex, f.comparison.copied.hasSnapshot = stateNeedsSnapshot, 0, true
 		return
 	}
 	f.matchIndex = min(f.matchIndex, hint)
+	f.comparison.copied.addEntries(max(hint, base))
 	c.probe(f, max(hint, base))
 }
 

@@ -66,11 +66,9 @@ type owner struct {
 	confirmedAt time.Duration
 
 	// hashIndex and stateHash go to the followers without hasStateHash in the next Flush, if hashIndex is not 0.
-	hashIndex ids.LogIndex
-	stateHash uint64
-	// isHashConfirmed is set once a follower has matched a state hash. hashRequestedAt is the time of the last request for that.
-	isHashConfirmed bool
-	hashRequestedAt time.Duration
+	hashIndex        ids.LogIndex
+	stateHash        uint64
+	hashConfirmation hashConfirmation
 }
 
 func newOwner(self ids.Node, active, target *wire.EpochInfo) *owner {
@@ -282,18 +280,6 @@ func (c *Copy) RepeatStateHash() {
 		c.owner.followers[index].hasStateHash = false
 	}
 }
-
-// RequestHashConfirmation is OfferStateHash for an owner that waits for IsHashConfirmed. It repeats the hash after each requestTimeout.
-func (c *Copy) RequestHashConfirmation(index ids.LogIndex, hash uint64) {
-	if o, now := c.owner, c.config.Peers.Now(); now-o.hashRequestedAt >= requestTimeout {
-		o.hashRequestedAt = now
-		c.RepeatStateHash()
-	}
-	c.OfferStateHash(index, hash)
-}
-
-// IsHashConfirmed reports whether a follower has matched the state hash of this owner in its epoch.
-func (c *Copy) IsHashConfirmed() bool { return c.owner.isHashConfirmed }
 
 // Tick repeats requests that have timed out.
 func (c *Copy) Tick() {

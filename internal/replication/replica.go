@@ -29,7 +29,7 @@ func (c *Copy) HandleAppend(from ids.Node, message *wire.Append) error {
 	}
 	if c.log.Last() != oldLast {
 		if epoch, _ := decodeEntry(message.Entries); epoch < ids.Epoch(message.Epoch) {
-			c.raiseCopiedIndex(max(last, ids.LogIndex(message.CatchUpIndex)))
+			c.raiseCopiedIndex(from, max(last, ids.LogIndex(message.CatchUpIndex)))
 		}
 	}
 	c.learnIndexes(message, last)
@@ -120,7 +120,7 @@ func (c *Copy) AcceptSnapshot(chunk *wire.SnapshotChunk) bool {
 func (c *Copy) InstallSnapshot(position Position) {
 	c.resetLog(position)
 	c.state.IsPartial = c.state.IsPartial || !c.state.HasCopy
-	c.state.HasCopy, c.state.CopiedIndex = true, position.Index
+	c.state.HasCopy, c.state.CopiedIndex, c.state.CopySource = true, position.Index, 0
 	c.writeState()
 	if c.isFetchingSnapshot() {
 		c.resumeAdoption()

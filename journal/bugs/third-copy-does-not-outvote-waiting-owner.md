@@ -15,9 +15,15 @@ The catch-up raises `CopiedIndex`, so `FindDependentVoter` discards the vote. He
 
 ## Fix
 
-Open, and not attempted. A copy does not record its sources, so the controller cannot tell this from a copy of the other replica, whose vote must not count.
-A fix needs those sources in the durable state and the report, and a check of the changed safety rule. The guarantees and the runbook now state the exception.
+A copy logs the last node from which it has taken stored entries, and how far it had copied before. It reports both with a mismatch. Entries from the owner alone no longer void a vote against that owner.
+
+With one fault, the owner is then the wrong copy. Otherwise the other replica, which has copied nothing, is wrong by itself, and its fault could reach the returned member only through entries that the owner has applied.
+The exception holds for one replica only: two can take the same wrong entry from the owner's disk, below the snapshot from which the owner has loaded a right state. A snapshot has no source, so it still voids the vote.
+
+## Cost
+
+Up to 12 bytes in a copy's state record. Reports without a mismatch are unchanged.
 
 ## Test
 
-`TestWaitingOwnerIsOutvotedByACopyThatHasCaughtUpFromIt`, an expected failure.
+`TestWaitingOwnerIsOutvotedByACopyThatHasCaughtUpFromIt`, `TestCopiesThatCanShareAFaultOutvoteNoOwner`, `TestCopyReportsTheSourceOfItsEntriesWithAMismatch`. The models have no divergence.

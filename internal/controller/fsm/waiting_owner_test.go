@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -28,12 +27,31 @@ func TestOwnerThatAwaitsAHashMatchIsReportedAsNotServing(t *testing.T) {
 }
 
 func TestWaitingOwnerIsOutvotedByACopyThatHasCaughtUpFromIt(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newSinglePartitionCluster(t, 3)
 	_, owner, returned, _ := c.getMembers()
-	owner.copies[0].AwaitsHashComparison, returned.copies[0].CopiedIndex = true, 10
+	owner.copies[0].AwaitsHashComparison, returned.copies[0].CopiedIndex, returned.copies[0].CopySource = true, 10, owner.id
 	c.outvoteOwner()
 	if c.run(time.Minute); c.getPartition(1).Info.Active.Owner == owner.id {
-		issue.Errorf("%s is still the owner and serves nothing, expected a replica", owner.name)
+		t.Errorf("%s is still the owner and serves nothing, expected a replica", owner.name)
+	}
+}
+
+func TestCopiesThatCanShareAFaultOutvoteNoOwner(t *testing.T) {
+	for name, setSources := range map[string]func(owner, returned, other *modelNode){
+		"entries of the other replica": func(_, returned, other *modelNode) { returned.copies[0].CopySource = other.id },
+		"earlier entries of another node": func(owner, returned, _ *modelNode) {
+			returned.copies[0].CopySource, returned.copies[0].EarlierCopiedIndex = owner.id, 5
+		},
+		"both have entries of the owner": func(owner, returned, other *modelNode) {
+			returned.copies[0].CopySource, other.copies[0].CopySource, other.copies[0].CopiedIndex = owner.id, owner.id, 10
+		},
+	} {
+		c := newSinglePartitionCluster(t, 3)
+		_, owner, returned, other := c.getMembers()
+		returned.copies[0].CopiedIndex = 10
+		setSources(owner, returned, other)
+		if _, isReplaced := c.outvoteOwner(); isReplaced {
+			t.Errorf("%s: %s was replaced, expected it to stay the owner", name, owner.name)
+		}
 	}
 }

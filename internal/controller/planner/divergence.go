@@ -46,9 +46,16 @@ func (c *planning) FindDependentVoter(p *state.Partition, outliers []uint32) *st
 	if slices.Equal(outliers, []uint32{c.GetProgress(p).outvotedOwner}) {
 		return nil
 	}
+	owner, verifiedIndex := p.Info.Active.Owner, c.GetProgress(p).VerifiedIndex
+	// Entries from the owner cannot explain a vote against it. But two replicas can share a fault of its disk that its state lacks.
+	mayStemFromOwner := slices.Equal(outliers, []uint32{owner})
 	for _, id := range p.Info.Active.Members {
-		if member := c.GetNode(id); !slices.Equal(outliers, []uint32{id}) &&
-			c.health.FindCopy(member, p).GetCopiedIndex() > c.GetProgress(p).VerifiedIndex {
+		member := c.GetNode(id)
+		switch report := c.health.FindCopy(member, p); {
+		case slices.Equal(outliers, []uint32{id}) || report.GetCopiedIndex() <= verifiedIndex:
+		case mayStemFromOwner && report.CopySource == owner && report.EarlierCopiedIndex <= verifiedIndex:
+			mayStemFromOwner = false
+		default:
 			return member
 		}
 	}
