@@ -78,7 +78,7 @@ After the fixes of seeds 5302750 and 7100970, 4,575 further seeds all passed: 3,
 
 ## Not covered
 
-- **Cluster version 4.** A member of 0.4.0 would skip the doubt, so none is raised. A rollback to images from that version raises one as soon as a node shows version 5, which [can be too late](bugs/images-of-version-4-raise-a-late-doubt.md).
+- **Cluster version 4.** A member of 0.4.0 would skip the doubt, so none is raised. A rollback to images from that version raises one as soon as a node shows version 5, which [was too late](bugs/images-of-version-4-raise-a-late-doubt.md) until the upgrade itself raised one.
   The [first placement](bugs/upgraded-cluster-is-placed-again.md) has a rule of its own there.
 - **Members that return with their markers, or a leader that is paused throughout the others' rollback.** Both are processes that have outlived their history.
 - **A node that was declared lost and never stopped,** after a rollback of that declaration. It is `current`, and nothing that it or the controller has shows otherwise.
@@ -86,4 +86,4 @@ After the fixes of seeds 5302750 and 7100970, 4,575 further seeds all passed: 3,
 - **`--lost` in doubt beside an old disk,** which is two lost copies.
 - **`bootstrap` after a rollback to before the placement.** The operator has declared the cluster new. The placement's ID only keeps the real copies. It is tested, and not modelled.
 
-The last four are expected failures in `unsafe_rollback_test.go`. Each reads an old version, or none, of an acknowledged write. The first of them needs two such nodes, since a seal in doubt needs two `current` copies.
+The last now [needs `--confirm-new`](bugs/repeated-bootstrap-serves-empty-partitions.md). The three before it are expected failures in `unsafe_rollback_test.go`. Each reads an old version, or none, of an acknowledged write. The first of them needs two such nodes, since a seal in doubt needs two `current` copies.

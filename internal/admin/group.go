@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -22,14 +23,17 @@ type Genesis struct {
 	PartitionCount, NodeCount uint32
 	// AwaitsRestore makes the cluster serve no client until a restore completes.
 	AwaitsRestore bool
+	// ConfirmsNew states that the cluster has never served, if it exists and its controller cannot prove that.
+	ConfirmsNew bool
 }
 
 // Bootstrap creates the cluster, and returns once the controller has a leader.
-// It also succeeds if the cluster exists with the same genesis.
+// It also succeeds if the cluster exists with the same genesis, unless its first placement needs genesis.ConfirmsNew.
 func (c *Client) Bootstrap(ctx context.Context, genesis Genesis, wait Wait) (*wire.GroupStatus, error) {
 	return c.changeGroup(ctx, wait, &wire.GroupRequest{
 		Operation: wire.GroupOperation_GROUP_OPERATION_BOOTSTRAP,
 		RootCount: genesis.PartitionCount, InitialNodeCount: genesis.NodeCount, AwaitsRestore: genesis.AwaitsRestore,
+		MemberId: rand.Uint64(), ConfirmsNew: genesis.ConfirmsNew,
 	})
 }
 
@@ -226,7 +230,9 @@ func (c *Client) changeGroup(ctx context.Context, wait Wait, groupRequest *wire.
 		if reply.GetGroup().GetIsComplete() {
 			return "", nil
 		}
-		groupRequest.MemberId = reply.GetGroup().GetMemberId()
+		if groupRequest.Name != "" {
+			groupRequest.MemberId = reply.GetGroup().GetMemberId()
+		}
 		return "waiting for " + reply.GetGroup().GetWaitingFor(), nil
 	})
 	return reply.GetGroup().GetStatus(), err

@@ -32,6 +32,8 @@ func newBootstrapCommand(g *globals) *cobra.Command {
 
 Every member must be running with the same --peers. The partitions are placed once --nodes storage nodes have
 registered. Repeating the command is safe: it never replaces a cluster, and fails if one exists with other settings.
+It also fails if the controller has no partitions and may have lost them, as with old images of its disks. If that
+cluster has never served, add --confirm-new.
 
 Use --await-restore for a cluster that is to replace a lost one from its backup.`,
 		Example: "  epochkv bootstrap --controllers 10.0.0.1:7406,10.0.0.2:7406,10.0.0.3:7406 --partitions 64 --nodes 6",
@@ -48,6 +50,7 @@ Use --await-restore for a cluster that is to replace a lost one from its backup.
 	command.Flags().Uint32Var(&genesis.PartitionCount, "partitions", 16, "initial number of partitions")
 	command.Flags().Uint32Var(&genesis.NodeCount, "nodes", 3, "number of storage nodes to wait for before the first placement")
 	command.Flags().BoolVar(&genesis.AwaitsRestore, "await-restore", false, "serve no client until 'restore' completes")
+	command.Flags().BoolVar(&genesis.ConfirmsNew, "confirm-new", false, "state that an existing cluster without partitions has never served")
 	return command
 }
 

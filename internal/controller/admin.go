@@ -216,10 +216,22 @@ func (m *Member) bootstrap(request *wire.GroupRequest) (waitingFor string, err e
 	if !m.view.isLeader {
 		return "", redirectError{m.getLeaderAddress()}
 	}
+	if m.machine.NeedsBootstrap() && !m.isKnownToBeNew(request) {
+		return "", fmt.Errorf("cluster %016x exists without partitions, and its controller cannot prove that it has never placed any: "+
+			"if the cluster has served, start its nodes; only if it is new, add --confirm-new", genesis.ClusterId)
+	}
 	if !m.machine.PermitPlacement() || m.awaitsProvenFollowers() {
 		return "the other members to catch up", nil
 	}
 	return "", nil
+}
+
+// isKnownToBeNew reports whether the bootstrap in request shows that no lost command has placed partitions. That holds for
+// the run that has created the cluster, for an operator's statement, and for a leader that has raised the first doubt.
+func (m *Member) isKnownToBeNew(request *wire.GroupRequest) bool {
+	previousDoubt := m.getTermProof().previousDoubt
+	return request.MemberId != 0 && request.MemberId == m.store.state.Membership.Genesis.BootstrapNonce ||
+		request.ConfirmsNew || previousDoubt != nil && *previousDoubt == 0
 }
 
 func (m *Member) createCluster(request *wire.GroupRequest) (waitingFor string, err error) {
@@ -238,7 +250,7 @@ func (m *Member) createCluster(request *wire.GroupRequest) (waitingFor string, e
 	}
 	group := newInitialGroup(m.config.Peers)
 	m.enterCluster(&wire.Genesis{
-		ClusterVersion: uint32(ids.MaxClusterVersion), AwaitsRestore: request.AwaitsRestore,
+		ClusterVersion: uint32(ids.MaxClusterVersion), AwaitsRestore: request.AwaitsRestore, BootstrapNonce: request.MemberId,
 		ClusterId: max(m.random.Uint64(), 1), RootCount: request.RootCount, InitialNodeCount: request.InitialNodeCount, Group: group,
 	}, group.Members[0].Id)
 	return "", nil

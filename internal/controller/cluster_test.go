@@ -91,7 +91,7 @@ func newTestPeer(number int) Peer {
 }
 
 func newBootstrapRequest() *wire.GroupRequest {
-	return &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_BOOTSTRAP, RootCount: 4, InitialNodeCount: 3}
+	return &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_BOOTSTRAP, RootCount: 4, InitialNodeCount: 3, MemberId: 1}
 }
 
 func (c *testCluster) addHost(peer Peer) *testHost {

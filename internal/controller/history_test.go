@@ -111,6 +111,10 @@ func (r *recordingMachine) EncodeDoubt() []byte {
 	return binary.BigEndian.AppendUint64([]byte(doubtPrefix), r.member.config.Nonce+r.member.getTerm())
 }
 
+func (m *recordingMachine) NeedsBootstrap() bool {
+	return m.member.store.state.Membership.Genesis.GroupGeneration == 0
+}
+
 func (*recordingMachine) PermitPlacement() bool { return true }
 
 func (r *recordingMachine) PostponePlans(deadline time.Duration) { r.postponedUntil = deadline }

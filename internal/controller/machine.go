@@ -22,6 +22,7 @@ type stateMachine interface {
 	GetHistoryDigest() uint64
 	GetDoubt() uint64
 	EncodeDoubt() []byte
+	NeedsBootstrap() bool
 	PermitPlacement() bool
 	TakeProposal() []byte
 	HandleEnvelope(envelope *wire.Envelope)

@@ -59,6 +59,25 @@ func TestRepeatedBootstrapKeepsTheCluster(t *testing.T) {
 	expectRejection(t, c.hosts[1], request, "already belongs to cluster")
 }
 
+// The test's state machine never places partitions.
+func TestAnotherRunOfBootstrapNeedsAConfirmationAfterASecondDoubt(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	request := newBootstrapRequest()
+	request.MemberId++
+	c.completeOperation(request)
+	for _, h := range c.hosts {
+		h.losePower()
+	}
+	for _, h := range c.hosts {
+		h.start()
+	}
+	c.waitForConvergence()
+	expectRejection(t, c.findLeader(), request, "--confirm-new")
+	c.completeOperation(newBootstrapRequest())
+	request.ConfirmsNew = true
+	c.completeOperation(request)
+}
+
 func TestBootstrapNeedsEveryPeerWithTheSameList(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	first, last := c.hosts[0], c.hosts[2]

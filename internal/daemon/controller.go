@@ -3,6 +3,7 @@ package daemon
 import (
 	"crypto/rand"
 	"net/http"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -41,6 +42,7 @@ func StartController(settings ControllerSettings) (*Daemon, error) {
 	if settings.Policy.KeySource = rand.Reader; settings.Security != nil {
 		settings.Policy.ListAuthorities = settings.Security.ListAuthorities
 	}
+	settings.Policy.ReadWallClock = time.Now
 	var member *controller.Member
 	return start(settings.Settings, assembly{
 		role: RoleController,

@@ -229,7 +229,7 @@ type Genesis struct {
 	AwaitsRestore bool `protobuf:"varint,6,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
 	// group_generation is 0 at bootstrap. A recovery chooses a higher one, which replaces the earlier groups of the cluster.
 	GroupGeneration uint64 `protobuf:"varint,7,opt,name=group_generation,json=groupGeneration,proto3" json:"group_generation,omitempty"`
-	// bootstrap_nonce is that of the GroupRequest that has created the cluster.
+	// bootstrap_nonce is the member_id of the GroupRequest that has created the cluster.
 	BootstrapNonce uint64 `protobuf:"fixed64,8,opt,name=bootstrap_nonce,json=bootstrapNonce,proto3" json:"bootstrap_nonce,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -103,13 +103,12 @@ type GroupRequest struct {
 	RootCount        uint32                 `protobuf:"varint,4,opt,name=root_count,json=rootCount,proto3" json:"root_count,omitempty"`
 	InitialNodeCount uint32                 `protobuf:"varint,5,opt,name=initial_node_count,json=initialNodeCount,proto3" json:"initial_node_count,omitempty"`
 	// member_id, if not 0, keeps a delayed or repeated request from applying to a later member with the same name.
+	// With BOOTSTRAP it is a nonce for one run of the command, since a server of release 0.4.0 would reject a new field.
 	MemberId uint64 `protobuf:"varint,6,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// awaits_restore accompanies BOOTSTRAP, and is as in Genesis.
 	AwaitsRestore bool `protobuf:"varint,7,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
 	// cluster_id, unless 0, is the only cluster for which RECOVER forms a group.
 	ClusterId uint64 `protobuf:"fixed64,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// bootstrap_nonce accompanies BOOTSTRAP, and identifies one run of the command. Release 0.4.0 sends 0.
-	BootstrapNonce uint64 `protobuf:"fixed64,9,opt,name=bootstrap_nonce,json=bootstrapNonce,proto3" json:"bootstrap_nonce,omitempty"`
 	// confirms_new accompanies BOOTSTRAP. It is the operator's statement that the cluster has never served.
 	ConfirmsNew   bool `protobuf:"varint,10,opt,name=confirms_new,json=confirmsNew,proto3" json:"confirms_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -198,13 +197,6 @@ func (x *GroupRequest) GetAwaitsRestore() bool {
 func (x *GroupRequest) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
-	}
-	return 0
-}
-
-func (x *GroupRequest) GetBootstrapNonce() uint64 {
-	if x != nil {
-		return x.BootstrapNonce
 	}
 	return 0
 }
@@ -494,7 +486,7 @@ var File_internal_wire_group_proto protoreflect.FileDescriptor
 
 const file_internal_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/group.proto\x12\fepochkv.wire\"\xf4\x02\n" +
+	"\x19internal/wire/group.proto\x12\fepochkv.wire\"\xcb\x02\n" +
 	"\fGroupRequest\x12:\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x1c.epochkv.wire.GroupOperationR\toperation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -505,8 +497,7 @@ const file_internal_wire_group_proto_rawDesc = "" +
 	"\tmember_id\x18\x06 \x01(\x04R\bmemberId\x12%\n" +
 	"\x0eawaits_restore\x18\a \x01(\bR\rawaitsRestore\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\b \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fbootstrap_nonce\x18\t \x01(\x06R\x0ebootstrapNonce\x12!\n" +
+	"cluster_id\x18\b \x01(\x06R\tclusterId\x12!\n" +
 	"\fconfirms_new\x18\n" +
 	" \x01(\bR\vconfirmsNew\"\x9e\x01\n" +
 	"\n" +

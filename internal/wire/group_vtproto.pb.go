@@ -34,7 +34,6 @@ func (m *GroupRequest) CloneVT() *GroupRequest {
 	r.MemberId = m.MemberId
 	r.AwaitsRestore = m.AwaitsRestore
 	r.ClusterId = m.ClusterId
-	r.BootstrapNonce = m.BootstrapNonce
 	r.ConfirmsNew = m.ConfirmsNew
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -148,9 +147,6 @@ func (this *GroupRequest) EqualVT(that *GroupRequest) bool {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
-		return false
-	}
-	if this.BootstrapNonce != that.BootstrapNonce {
 		return false
 	}
 	if this.ConfirmsNew != that.ConfirmsNew {
@@ -324,12 +320,6 @@ func (m *GroupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x50
-	}
-	if m.BootstrapNonce != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootstrapNonce))
-		i--
-		dAtA[i] = 0x49
 	}
 	if m.ClusterId != 0 {
 		i -= 8
@@ -656,9 +646,6 @@ func (m *GroupRequest) SizeVT() (n int) {
 	if m.ClusterId != 0 {
 		n += 9
 	}
-	if m.BootstrapNonce != 0 {
-		n += 9
-	}
 	if m.ConfirmsNew {
 		n += 2
 	}
@@ -963,16 +950,6 @@ func (m *GroupRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootstrapNonce", wireType)
-			}
-			m.BootstrapNonce = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BootstrapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 10:
 			if wireType != 0 {
@@ -1866,16 +1843,6 @@ func (m *GroupRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootstrapNonce", wireType)
-			}
-			m.BootstrapNonce = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BootstrapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 10:
 			if wireType != 0 {

@@ -22,6 +22,7 @@ It can do the same with any lease, by ignoring its deadline. What a server can d
 |---|---|
 | Sign the proof | The owners share no secret without TLS, and a signature would have to outlast the rotation of the cluster's keys. |
 | Mark a lease as a session when an owner first asks about it | The loss can precede that question. It would also let a reader of a lease have it revoked. |
+| Ask the lease's partition before each grant | It rejects this request, at a round trip and a second partition for every attachment. The same client then overlaps by keeping an ordinary lease beyond its deadline, which sends no request at all. |
 | Revoke every lease of the cluster at a loss | One lost partition would end the leases of all others. |
 
 [The earlier entry](../sessions-and-accepted-loss.md#only-a-session-can-be-attached-to) has three more.

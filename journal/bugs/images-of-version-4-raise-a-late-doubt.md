@@ -15,13 +15,27 @@ The leader raises a [doubt](../doubt.md) only once a node shows version 5, which
 
 ## Fix
 
-None. These were considered, and not built:
+The raise from version 4 to 5 raises a doubt, so every epoch of version 5 has another one than 0. A node that a controller with old images registers then becomes `current` in none of them, and no intact node answers its seals.
+Two rules cover the seconds until a partition has that epoch, and until a lost raise is repeated:
 
-- An unproven leader of version 4 could give a restarted node another doubt than 0. But no epoch of version 4 can carry that doubt, so after a power loss of all machines no copy would become `current`.
-- It could hold the registration of an empty node until that node's peers have reported. That misses an old disk, and a cluster at version 4 would wait beside an absent node.
+- An owner whose node knows another doubt than its epoch has makes no copy `current`.
+- A leader below version 5 does not take a node's doubt back.
 
-The manual tells operators to discard the controller's images after the upgrade.
+The first two attempts had tried to change the registration, and had overlooked that the former owner's side can change instead:
+
+| Option | Objection |
+|---|---|
+| An unproven leader of version 4 gives a restarted node another doubt than 0 | No epoch of version 4 can carry it, so after a power loss of all machines no copy would become `current`. |
+| It holds a registration until every node has reported | One dead node then stops every restart in the last step of an upgrade, and it does nothing under a leader of 0.4.0. |
+
+**Open:** an owner that is cut off before it learns of the raise, which needs its report of the last 2 s. That owner, the emptied member and the controller hold nothing of version 5.
+They cannot tell this from a cluster that is still at version 4, where a member of 0.4.0 would skip a doubt.
+
+## Cost
+
+One epoch change for each partition at the end of an upgrade, 1 ms apart, with the same owner. Until then a restart beside an absent member waits. A move or split that has begun its epoch is abandoned.
 
 ## Test
 
-`TestEmptiedMemberLearnsOfADoubtAfterARollbackToVersion4`, an expected failure. It shows the registration without a doubt. The simulator has no cluster of version 4, so it does not show the lost write.
+`TestEmptiedMemberJoinsNoEpochOfVersion5AfterARollbackToVersion4`, `TestOwnerThatKnowsALaterDoubtMakesNoCopyCurrent` and `TestNodeKeepsItsDoubtUntilALostRaiseIsRepeated`.
+`TestOwnerThatHasMissedTheRaiseToVersion5HasAnotherDoubtThanAnEmptiedMember` is an expected failure. The rules of `spec/rollback.pml` are unchanged: the new ones only withhold.

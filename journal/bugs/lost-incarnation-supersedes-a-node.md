@@ -15,16 +15,21 @@ and got a lower one. A peer's message, or the controller's adoption of its recor
 
 ## Fix
 
-None: the bug is open. A restart on every such message would let two real processes supersede each other without end. The node would have to ask the controller,
-which alone knows whether it has issued that incarnation.
+A leader that raises a doubt first raises its revision to one from its wall clock: 2^32 for each second since 2026, which outruns the random skips of two elections a second.
+Every later incarnation then exceeds the lost ones. The doubt of a bootstrap does not, so a cluster pays only after a power loss, a rollback or a recovery of its controller.
+
+| Option | Objection |
+|---|---|
+| The node registers again at such a message | Two real processes hear of each other from their peers first, and would supersede each other without end. |
+| A fixed, larger skip for each doubt | It fails in half of the rollbacks that also lose a doubt. |
+| The node's clock as a floor of every incarnation | Every cluster pays the longer numbers. |
+
+No safety rule depends on the clock. With a wrong one, at cluster version 4, or after a rollback with the markers, the node still exits with status 1, and a supervisor restarts it.
+
+## Cost
+
+Revisions and incarnations then take 9 bytes instead of 5: 8 more in each message between nodes, and about 16 for each copy in a report.
 
 ## Test
 
-`TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning`, an expected failure.
-
-## Outcome
-
-The node still exits, but with status 1 instead of 6 if only a peer knows the later incarnation, so that a supervisor restarts it. A registration that the controller has
-itself received still stops it for good, which ends any alternation of two real processes.
-
-The node's wall clock as a floor of its incarnation would avoid the exit. It would add about four bytes to each incarnation and revision in every message and report, so I did not build it.
+`TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning`, with and without a lost doubt. `random-rollbacks-with-disk-loss` no longer tolerates the exit.

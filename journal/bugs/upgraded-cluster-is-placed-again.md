@@ -26,6 +26,7 @@ So a cluster without partitions needs `bootstrap` again after its upgrade, and a
 
 `TestLeaderOfVersion4PlacesOnlyAfterABootstrapInItsTerm`, `TestRaiseToVersion5WithoutPartitionsRaisesADoubt`. No model covers the placement.
 
-## Still open
+## A repeated bootstrap below version 5
 
-A leader of 0.4.0 places as before. A `bootstrap` that is repeated below version 5 still gives the ID 0, and the real copies can then be deleted.
+That still gave the ID 0, so the real copies could be deleted. A leader now places partitions below version 5 only beside a node of 0.4.0, and otherwise waits for the raise
+(`TestNodesThatSupportVersion5GetNoPlacementWithoutAnID`). A placement ID at version 4 is impossible, because a leader of 0.4.0 would omit it from later epochs. Such a leader also places as before.

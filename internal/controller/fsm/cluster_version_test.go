@@ -94,8 +94,8 @@ func TestRecoveredControllerRaisesNoVersionAboveANode(t *testing.T) {
 			c.restartWithVersion(5, c.nodes...)
 			c.run(5 * time.Second)
 			c.expectVersionAfterRaise(5, 5, "every process is upgraded")
-			if !c.leader.IsInDoubt(c.getPartition(1)) {
-				t.Errorf("record %v under doubt %d, expected the adopted epoch in doubt", c.getPartition(1).Info, c.leader.Doubt)
+			if c.leader.Doubt == 0 || c.leader.IsInDoubt(c.getPartition(1)) {
+				t.Errorf("record %v under doubt %d, expected that a new epoch has ended a doubt", c.getPartition(1).Info, c.leader.Doubt)
 			}
 		})
 	}

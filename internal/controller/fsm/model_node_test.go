@@ -60,6 +60,7 @@ type modelNode struct {
 	storedOthers        map[uint32]*wire.NodeInfo
 	isRegistryRequested bool
 
+	doubt         uint64
 	knownRevision uint64
 	sequence      uint64
 	reportedAt    time.Duration
@@ -164,7 +165,7 @@ func (n *modelNode) receive(envelope *wire.Envelope) {
 		n.reportedAt = -time.Hour
 	case reply != nil && reply.Nonce == n.register.Nonce && n.incarnation == 0:
 		n.register.SupersededIncarnation, n.reportedAt = max(n.register.SupersededIncarnation, reply.Challenge), -time.Hour
-		n.register.Doubt = reply.Doubt
+		n.register.Doubt, n.doubt = reply.Doubt, reply.Doubt
 		n.id, n.incarnation = cmp.Or(reply.Node, n.id), reply.Incarnation
 		n.rejection, n.isRunning = reply.Error, reply.Error == ""
 		n.cluster.nodesByID[n.id] = n
@@ -176,6 +177,9 @@ func (n *modelNode) receive(envelope *wire.Envelope) {
 func (n *modelNode) applyUpdate(update *wire.MapUpdate) {
 	if update.Revision < n.incarnation {
 		return
+	}
+	if change := update.DoubtChange; change != nil && change.ReportedDoubt == n.doubt {
+		n.doubt, n.reportedAt = change.Doubt, -time.Hour
 	}
 	if !update.IsQueryReply && !update.IsUnsolicited {
 		n.ownershipLimits = update.OwnershipLimits
@@ -351,7 +355,7 @@ func (n *modelNode) buildReport() *wire.Report {
 		Node:       n.id, Incarnation: n.incarnation, KnownRevision: n.knownRevision, IsDiskStalled: n.isStalled, IsStopping: n.isStopping,
 	}
 	report.Authorities, report.WriteLatencyMs = n.authorities, uint32(n.cluster.writeLatency.Milliseconds())
-	report.OwnershipLimits = n.ownershipLimits
+	report.OwnershipLimits, report.Doubt = n.ownershipLimits, n.doubt
 	for _, peer := range n.congestedPeers {
 		if peer.isActive() || !n.isUnreachable(peer.id) {
 			report.CongestedPeers = append(report.CongestedPeers, peer.id)

@@ -88,7 +88,9 @@ func (s *statusReporter) listProblems(unhealthy []health.Partition, zones []*wir
 			"start the nodes that are down, with the present --controllers")
 	} else if s.planner.Proposer.NeedsBootstrap() {
 		list.add(nil, "not_placed", "the controller has no partitions, and cannot prove that it has never placed any",
-			"if the cluster has served, start its nodes; only if it is new, run `"+s.describeBootstrapCommand()+"` again")
+			"if the cluster has served, start its nodes; only if it is new, run `"+s.describeBootstrapCommand()+"`")
+	} else if s.planner.AwaitsVersionForPlacement() {
+		list.add(nil, "not_placed", "the first placement waits for cluster version 5", "start every node and controller member with this release")
 	} else if requiredCount := s.GetRequiredNodeCount(); s.Partitions.Len() == 0 {
 		list.add(nil, "not_placed",
 			fmt.Sprintf("%d of the %d nodes that the first placement needs have registered", requiredCount-s.CountMissingNodes(), requiredCount),

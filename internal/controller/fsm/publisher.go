@@ -7,6 +7,7 @@ import (
 	"github.com/epochkv/epochkv/internal/controller/health"
 	"github.com/epochkv/epochkv/internal/controller/policy"
 	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -152,7 +153,8 @@ func (m *mapPublisher) buildUpdate(n *state.Node, fromRevision uint64) *wire.Map
 	}
 	builder.addDrainChanges()
 	report := m.health.GetReport(n)
-	if report != nil && report.Doubt != m.Doubt {
+	// Below version 5, a node with a doubt shows a lost raise of the version, and keeps its doubt until that is repeated.
+	if report != nil && report.Doubt != m.Doubt && m.ClusterVersion >= ids.ClusterVersion5 {
 		builder.update.DoubtChange = &wire.DoubtChange{ReportedDoubt: report.Doubt, Doubt: m.Doubt}
 	}
 	builder.addReportedChanges(report)

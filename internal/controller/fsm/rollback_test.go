@@ -35,6 +35,27 @@ func TestExclusionWhoseEndWasLostEndsAgain(t *testing.T) {
 	}
 }
 
+func TestExclusionWhoseEndWasLostEndsIfAnotherNodeReportsFirst(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	p, owner, absent, replica := c.getMembers()
+	absent.kill()
+	c.run(time.Second)
+	owner.confirmExclusion(p.Info.Revision)
+	rollBack := c.takeSnapshot()
+	absent.start()
+	c.run(3 * time.Second)
+	owner.kill()
+	absent.kill()
+	replica.dropsOutbound = true
+	rollBack()
+	c.run(1500 * time.Millisecond)
+	replica.dropsOutbound = false
+	c.run(3 * time.Second)
+	if info := c.getPartition(1).Info; info.Exclusion != nil || info.Target != nil {
+		t.Errorf("record %v, expected no exclusion and no epoch that relies on it", info)
+	}
+}
+
 // newRolledBackCluster returns a cluster of four nodes whose controller has lost the effects of change.
 func newRolledBackCluster(t *testing.T, change func(*modelCluster)) *modelCluster {
 	c := newSinglePartitionCluster(t, 4)

@@ -25,11 +25,20 @@ func (b *Proposer) PermitPlacement() bool {
 	return false
 }
 
+// AwaitsVersionForPlacement reports whether the first placement waits for cluster version 5. A placement below that has no ID,
+// so the nodes of a lost one would delete their copies. Only a node of release 0.4.0 shows that the upgrade is unfinished.
+func (c *planning) AwaitsVersionForPlacement() bool {
+	return c.ClusterVersion < ids.ClusterVersion5 && c.Partitions.Len() == 0 && c.CountMissingNodes() == 0 &&
+		!slices.ContainsFunc(c.Nodes, func(n *state.Node) bool {
+			return c.health.GetReport(n).GetMaxClusterVersion() == uint32(ids.ClusterVersion4)
+		})
+}
+
 // placeFirstTime proposes the first epoch of every root partition, in one command, once enough nodes have registered.
 // It waits for a proposed version change, whose doubt would void that command.
 func (r *balancer) placeFirstTime() {
 	if r.Identity.IsRecovered() || r.proposer.NeedsBootstrap() || r.Partitions.Len() > 0 || r.isPlacementProposed ||
-		r.proposer.IsVersionProposed || r.CountMissingNodes() > 0 || !r.areNodesEmpty() {
+		r.proposer.IsVersionProposed || r.CountMissingNodes() > 0 || !r.areNodesEmpty() || r.AwaitsVersionForPlacement() {
 		return
 	}
 	r.isPlacementProposed = true

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
@@ -12,8 +13,15 @@ import (
 // So its first command skips a random number of revisions, which makes a repetition improbable. Once a node shows a
 // revision that the leader has not issued, another skip puts all records above it. See journal/controller-recovery.md.
 
-// maxRevisionSkip leaves room for 2^32 terms.
-const maxRevisionSkip = 1 << 32
+const (
+	// maxRevisionSkip leaves room for 2^30 terms between maxClockRevision and 2^63.
+	maxRevisionSkip = 1 << 32
+	// clockRevisionsPerMs is about maxRevisionSkip in a second, which outruns two elections.
+	clockRevisionsPerMs = 1 << 22
+	// clockOriginMs is the start of 2026, as a Unix time. maxClockRevision is reached 34 years later.
+	clockOriginMs    = 1_767_225_600_000
+	maxClockRevision = 1 << 62
+)
 
 // revisionSkip is the state of the skips of one term.
 type revisionSkip struct {
@@ -58,4 +66,10 @@ func (b *Proposer) setRevisionFloor(command *wire.Command) {
 // DrawRevisionFloor returns the end of a random skip from revision.
 func DrawRevisionFloor(random *rand.Rand, revision uint64) uint64 {
 	return revision + 1 + random.Uint64N(maxRevisionSkip)
+}
+
+// GetClockRevision returns a revision that exceeds those of any lost history if wallTime is right. A node would take a
+// higher lost incarnation, which only its peers know, for that of a second process.
+func GetClockRevision(wallTime time.Time) uint64 {
+	return uint64(min(max(wallTime.UnixMilli()-clockOriginMs, 0), maxClockRevision/clockRevisionsPerMs)) * clockRevisionsPerMs
 }

@@ -13,6 +13,8 @@ type Policy struct {
 	KeySource io.Reader
 	// ListAuthorities returns a hash of each root certificate that the process trusts. It is nil without TLS.
 	ListAuthorities func() [][]byte `json:"-"`
+	// ReadWallClock orders the revisions after a doubt above the lost ones. No safety rule depends on it. It can be nil.
+	ReadWallClock func() time.Time `json:"-"`
 	// SilenceTimeout is the age at which a node's report no longer counts. It must exceed the report interval. Default 2 s.
 	SilenceTimeout time.Duration
 	// SettleDelay is the time for which ambiguous evidence against an owner must last. Default 200 ms.

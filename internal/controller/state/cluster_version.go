@@ -30,9 +30,10 @@ func (s *State) applyVersionChange(change *wire.VersionChange) {
 	s.ClusterVersion = max(previous, ids.ClusterVersion(change.ClusterVersion))
 	if previous < ids.ClusterVersion5 && s.ClusterVersion >= ids.ClusterVersion5 {
 		s.publishEarlierNodeChanges()
-		// No election below version 5 has proven that the map is empty because the cluster is new.
-		// A recovery can have taken its version, and the map, from outdated disks.
-		if s.Partitions.Len() == 0 || s.Identity.IsRecovered() {
+		// No election below version 5 has proven the history. The doubt also gives every partition an epoch that a node
+		// with the doubt 0, which a controller with images from version 4 would register, cannot join.
+		// A migration registers no node before it has heard from all, so it needs that only for an empty or adopted map.
+		if previous == ids.ClusterVersion4 || s.Partitions.Len() == 0 || s.Identity.IsRecovered() {
 			s.raiseDoubt()
 		}
 	}

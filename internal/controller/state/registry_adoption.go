@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -116,12 +117,17 @@ func (n *Node) adoptDrain(stored *wire.NodeInfo) {
 }
 
 // republish gives every record the present revision. Nodes ignore a record below the revision of the one that they have.
+// That hides the lost revision that can have ended an exclusion, so each exclusion ends unless a target has fixed it.
 func (s *State) republish() {
 	for _, n := range s.Nodes {
 		s.publishNode(n)
 	}
 	for _, p := range s.Partitions.List() {
-		if p.Info.Revision != s.Revision {
+		endsExclusion := p.Info.Exclusion != nil && p.Info.Target == nil && s.ClusterVersion >= ids.ClusterVersion5
+		if endsExclusion {
+			p.Info.Exclusion = nil
+		}
+		if endsExclusion || p.Info.Revision != s.Revision {
 			s.publishPartition(p)
 		}
 	}

@@ -116,6 +116,7 @@ func (c *Cluster) bootstrapAndWait(ctx context.Context) error {
 	if !c.hasBeenReady() {
 		genesis := admin.Genesis{
 			PartitionCount: uint32(c.layout.PartitionCount), NodeCount: uint32(nodeCount), AwaitsRestore: c.config.AwaitsRestore,
+			ConfirmsNew: true,
 		}
 		if _, err := c.admin.Bootstrap(ctx, genesis, admin.Wait{}); err != nil {
 			return fmt.Errorf("bootstrap: %w", err)

@@ -38,6 +38,9 @@ func TestPartitionServesAfterRestartsWhileANodeIsAbsent(t *testing.T) {
 				owner, first, second := s.startThreeNodes()
 				if restart(s, owner, first, second); !s.isTargetServed() {
 					issue.Errorf("no service within %v, although two members run, and an intact disk has every write", maxOutage)
+					if s.findLeader() != nil {
+						s.requireProblem("partition_waiting", "epochkv node remove "+first.name+" --lost")
+					}
 				}
 			})
 		})

@@ -176,7 +176,7 @@ func (s *simulation) loseFirstPlacement() (oldNodes, newNodes []*machine, versio
 func TestPartitionsAreNotPlacedAgainAfterARollbackToTheBootstrap(t *testing.T) {
 	runWithTwoSeeds(t, func(s *simulation) {
 		_, _, version := s.loseFirstPlacement()
-		s.requireProblem("not_placed", "epochkv bootstrap --partitions 1 --nodes 3")
+		s.requireProblem("not_placed", "epochkv bootstrap --partitions 1 --nodes 3 --confirm-new")
 		s.endRollbacks()
 		s.requireVersion(s.addClient(), version)
 	})
@@ -188,11 +188,31 @@ func (s *simulation) forgetObservedEpochs() {
 	s.observer.noteRollback()
 }
 
+func TestRepeatedBootstrapAfterARollbackServesNoEmptyPartition(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		_, _, version := s.loseFirstPlacement()
+		earlierRelease := s.operator.newBootstrapRequest(false)
+		earlierRelease.MemberId = 0
+		for _, request := range []*wire.GroupRequest{s.operator.newBootstrapRequest(false), earlierRelease} {
+			isRejected := false
+			s.operator.start(adminCall{request: &wire.AdminRequest{Group: request}, handle: func(reply *wire.AdminReply) bool {
+				isRejected = reply == nil
+				return true
+			}})
+			s.runFor(5 * time.Second)
+			s.require(isRejected, "{%v} was not rejected", request)
+		}
+		s.requireProblem("not_placed", "--confirm-new")
+		s.endRollbacks()
+		s.requireVersion(s.addClient(), version)
+	})
+}
+
 func TestCopiesOutlastASecondPlacement(t *testing.T) {
 	runWithTwoSeeds(t, func(s *simulation) {
 		oldNodes, newNodes, version := s.loseFirstPlacement()
 		s.forgetObservedEpochs()
-		s.operator.bootstrap()
+		s.operator.changeGroup(nil, s.operator.newBootstrapRequest(true), func() {})
 		s.waitUntil(maxOutage, "the second placement", func() bool { return s.fetchClusterStatus().IsHealthy })
 		for _, m := range oldNodes {
 			m.start()

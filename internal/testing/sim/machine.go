@@ -145,6 +145,7 @@ func (p *process) createProgram() (err error) {
 		Name: m.name, Zone: m.zone, Address: m.address, FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger,
 		Policy: s.config.policy, Tuning: s.config.controllerTuning,
 	}
+	config.Policy.ReadWallClock = s.readWallClock
 	if s.clientsUseDatagrams {
 		config.Policy.KeySource = s.newRandomBytes()
 	}

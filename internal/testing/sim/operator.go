@@ -18,6 +18,8 @@ type operator struct {
 	simulation *simulation
 	// activeCount counts the calls that are still being repeated.
 	activeCount int
+	// bootstrapCount is the nonce of the last bootstrap.
+	bootstrapCount uint64
 	// onAttempt, if not nil, observes each request that is sent.
 	onAttempt func(*wire.AdminRequest)
 }
@@ -112,20 +114,23 @@ func (o *operator) changeGroup(target *machine, request *wire.GroupRequest, next
 	o.repeatUntil(target, &wire.AdminRequest{Group: request}, func(reply *wire.AdminReply) bool { return reply.Group.IsComplete }, next)
 }
 
-func (o *operator) newBootstrapRequest() *wire.GroupRequest {
+// newBootstrapRequest returns the request of a new run of the command.
+func (o *operator) newBootstrapRequest(confirmsNew bool) *wire.GroupRequest {
 	c := &o.simulation.config
+	o.bootstrapCount++
 	return &wire.GroupRequest{
 		Operation: wire.GroupOperation_GROUP_OPERATION_BOOTSTRAP, RootCount: uint32(c.partitionCount), InitialNodeCount: uint32(c.nodeCount),
+		MemberId: o.bootstrapCount, ConfirmsNew: confirmsNew,
 	}
 }
 
-func (o *operator) bootstrap() { o.changeGroup(nil, o.newBootstrapRequest(), func() {}) }
+func (o *operator) bootstrap() { o.changeGroup(nil, o.newBootstrapRequest(false), func() {}) }
 
 // confirmNewCluster repeats the bootstrap while the partitions have never been placed, as status advises after a doubt.
 func (o *operator) confirmNewCluster() {
 	isPlaced := func(*wire.AdminReply) bool { return o.simulation.observer.partitions.Len() > 0 }
 	if !isPlaced(nil) {
-		o.repeatUntil(nil, &wire.AdminRequest{Group: o.newBootstrapRequest()}, isPlaced, func() {})
+		o.repeatUntil(nil, &wire.AdminRequest{Group: o.newBootstrapRequest(true)}, isPlaced, func() {})
 	}
 }
 

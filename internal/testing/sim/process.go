@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller"
@@ -176,8 +175,7 @@ func (p *process) Stop(err error) {
 	if p.node != nil && err == nil {
 		s.observer.checkCopies(p) // The last step can have acknowledged entries.
 	}
-	isTolerated := s.toleratesLostIncarnations && err != nil && strings.Contains(err.Error(), "start the node again")
-	if err != nil && !p.mayFail && !m.isLeaving && !isTolerated {
+	if err != nil && !p.mayFail && !m.isLeaving {
 		s.fail("%s stopped without a fault: %v", m.name, err)
 	}
 	if err != nil {

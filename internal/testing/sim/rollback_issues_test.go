@@ -3,20 +3,29 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
 func TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning(t *testing.T) {
+	t.Run("no lost doubt", func(t *testing.T) { loseIncarnation(t, func(*simulation) {}) })
+	t.Run("lost doubt", func(t *testing.T) {
+		loseIncarnation(t, func(s *simulation) {
+			cutPowerOfAll(s.controllers, 100*time.Millisecond)
+			s.runFor(5 * time.Second)
+		})
+	})
+}
+
+// loseIncarnation rolls back the effects of injectFault, and then a registration that only the node's peers have stored.
+func loseIncarnation(t *testing.T, injectFault func(*simulation)) {
 	t.Parallel()
-	issue := xfail.Mark(t)
 	err := Run(Scenario{run: func(s *simulation) {
 		s.startCluster()
 		s.backUpControllers()
+		injectFault(s)
 		_, restarted, _ := s.getTargetMembers()
 		restarted.kill(indefinitely)
 		// Each leader's skip raises the incarnations of the history that is lost.
@@ -40,9 +49,7 @@ func TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning(t *testing.T) {
 		s.runFor(5 * time.Second)
 		s.endRollbacks()
 	}}, 1, nil).Err
-	if err != nil && strings.Contains(err.Error(), "start the node again") {
-		issue.Errorf("%v, expected that the only process of the node keeps running", err)
-	} else if err != nil {
+	if err != nil {
 		t.Error(err)
 	}
 }

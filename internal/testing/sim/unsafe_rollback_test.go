@@ -95,12 +95,3 @@ func TestDeclarationOfLossInDoubtBesideAnOldDiskLosesNoWrite(t *testing.T) {
 		return version
 	})
 }
-
-func TestRepeatedBootstrapAfterARollbackServesNoEmptyPartition(t *testing.T) {
-	runUnsafeRollback(t, xfail.Mark(t), func(s *simulation) uint64 {
-		_, _, version := s.loseFirstPlacement()
-		s.forgetObservedEpochs()
-		s.operator.bootstrap()
-		return version
-	})
-}
