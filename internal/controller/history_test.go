@@ -111,8 +111,8 @@ func (r *recordingMachine) EncodeDoubt() []byte {
 	return binary.BigEndian.AppendUint64([]byte(doubtPrefix), r.member.config.Nonce+r.member.getTerm())
 }
 
-func (m *recordingMachine) NeedsBootstrap() bool {
-	return m.member.store.state.Membership.Genesis.GroupGeneration == 0
+func (r *recordingMachine) NeedsBootstrap() bool {
+	return r.member.store.state.Membership.Genesis.GroupGeneration == 0
 }
 
 func (*recordingMachine) PermitPlacement() bool { return true }

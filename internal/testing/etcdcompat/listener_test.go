@@ -259,8 +259,11 @@ func TestRestoreKeepsKeysAndLeasesAndRaisesTheRevision(t *testing.T) {
 	if _, err = etcd.Put(c.ctx, "new", ""); err != nil || time.Since(start) < 2*time.Second {
 		t.Fatalf("the first put has error %v after %v, expected it to wait for the lease delay of 2 s", err, time.Since(start))
 	}
+	if restored, err := etcd.TimeToLive(c.ctx, emptyLease.ID); err != nil || restored.GrantedTTL != 700 {
+		t.Fatalf("the lease without keys is %v with error %v, expected a TTL of 700 s", restored, err)
+	}
 	_, err = etcd.KeepAliveOnce(c.ctx, emptyLease.ID)
-	check(t, err)
+	requireError(t, "a keep-alive of a restored lease", err, rpctypes.ErrLeaseNotFound)
 	revoked, err := etcd.Revoke(c.ctx, lease.ID)
 	check(t, err)
 	if response := <-etcd.Watch(c.ctx, "k", clientv3.WithPrefix(), clientv3.WithRev(revoked.Header.Revision)); len(response.Events) != 50 {

@@ -29,8 +29,23 @@ func decodeTTL(encoded []byte) int64 {
 	return int64(ttlSeconds)
 }
 
-func (n *namespace) startTTL(id, ttlSeconds int64) {
-	n.Put(n.getKey(kindLease, nil, uint64(id)), binary.AppendUvarint(nil, uint64(ttlSeconds)), time.Duration(ttlSeconds)*time.Second)
+// restoredMark follows the TTL in the record of a restored lease. Release 0.4.0 ignores it.
+const restoredMark = 1
+
+// getLiveLeaseTTL is getLeaseTTL, but also returns 0 for a lease from before a restore or an accepted loss. That one can have
+// ended, or have had other keys, in the missing writes. It only keeps its keys until it expires.
+func (n *namespace) getLiveLeaseTTL(id int64) int64 {
+	encoded, version := n.Get(n.getKey(kindLease, nil, uint64(id)))
+	ttlSeconds, size := binary.Uvarint(encoded)
+	if version < n.LossVersion || size < len(encoded) {
+		return 0
+	}
+	return int64(ttlSeconds)
+}
+
+func (n *namespace) startTTL(id, ttlSeconds int64, marks ...byte) {
+	encoded := append(binary.AppendUvarint(nil, uint64(ttlSeconds)), marks...)
+	n.Put(n.getKey(kindLease, nil, uint64(id)), encoded, time.Duration(ttlSeconds)*time.Second)
 }
 
 // countLease adds a lease to the head's totals if sign is 1, and subtracts it if sign is -1.
@@ -39,8 +54,8 @@ func (n *namespace) countLease(sign int) {
 	n.chargeRecord(recordOverheadBytes, sign) // It covers the record of kindLeaseSize.
 }
 
-func (n *namespace) addLease(id, ttlSeconds int64) {
-	n.startTTL(id, ttlSeconds)
+func (n *namespace) addLease(id, ttlSeconds int64, marks ...byte) {
+	n.startTTL(id, ttlSeconds, marks...)
 	n.countLease(1)
 }
 
@@ -61,11 +76,10 @@ func (n *namespace) grantLease(lease *wire.NamespaceLease) ([]*wire.NamespaceLea
 }
 
 func (n *namespace) renewLease(id int64) ([]*wire.NamespaceLease, *failure) {
-	encoded, version := n.Get(n.getKey(kindLease, nil, uint64(id)))
-	if version == 0 || version < n.LossVersion {
+	ttlSeconds := n.getLiveLeaseTTL(id)
+	if ttlSeconds == 0 {
 		return nil, failureNoLease
 	}
-	ttlSeconds := decodeTTL(encoded)
 	n.startTTL(id, ttlSeconds)
 	return []*wire.NamespaceLease{{Id: id, TtlSeconds: ttlSeconds}}, nil
 }

@@ -60,7 +60,7 @@ func (n *namespace) restore(part *wire.NamespaceRestore) *failure {
 	}
 	for _, lease := range part.Leases {
 		if n.getLeaseTTL(lease.Id) == 0 {
-			n.addLease(lease.Id, lease.TtlSeconds)
+			n.addLease(lease.Id, lease.TtlSeconds, restoredMark)
 		}
 	}
 	for _, key := range part.Keys {

@@ -60,7 +60,7 @@ const (
 	kindKey
 	// kindTombstone is kindKey for a key whose last change is a deletion that no sweep has removed.
 	kindTombstone
-	// kindLease is numbered by the lease's ID, holds its TTL in seconds, and expires with it.
+	// kindLease is numbered by the lease's ID, holds its TTL in seconds and any restoredMark, and expires with it.
 	kindLease
 	// kindLeaseSize is numbered likewise, and holds the number and the length of a lease's keys, if it has any.
 	kindLeaseSize

@@ -62,6 +62,8 @@ func (s *plannedLeaseSizes) addKey(n *namespace, id int64, key []byte) *failure 
 type transactionPlan struct {
 	*namespace
 	mayWrite bool
+	// hasEndedGuard is set if a comparison, other than that of a compare-and-swap, has read a key whose lease is not live.
+	hasEndedGuard bool
 	// kept holds the state before the transaction of each put that keeps the value or the lease.
 	kept                         map[*wire.NamespacePut]*wire.KeyVersion
 	leaseSizes                   plannedLeaseSizes
@@ -73,6 +75,10 @@ func (n *namespace) runTransaction(transaction *wire.NamespaceTransaction, mayWr
 	plan, result := transactionPlan{namespace: n, mayWrite: mayWrite}, new(wire.OperationResult)
 	if failed := plan.addTransaction(transaction, result); failed != nil {
 		return nil, failed
+	}
+	// Such a key proves no lock: its holder can have had a successor.
+	if plan.hasEndedGuard && (plan.writtenBytes > 0 || plan.deleted.count > 0) {
+		return nil, failureNoLease
 	}
 	if plan.writtenBytes > 0 && !n.hasSpace(plan.writtenBytes) {
 		return nil, failureNoSpace
@@ -139,6 +145,9 @@ func (p *transactionPlan) isSatisfied(comparison *wire.NamespaceComparison) bool
 		if comparison.Target == wire.NamespaceComparison_VALUE {
 			last = p.mustGetChange(last.Sequence)
 		}
+		if p.mayWrite && last.Lease != 0 && comparison.Target != wire.NamespaceComparison_MOD_REVISION && p.getLiveLeaseTTL(last.Lease) == 0 {
+			p.hasEndedGuard = true
+		}
 		p.compared.add(key, 1)
 		if isEmpty = false; !compareKey(comparison, last) || p.compared.count > MaxBulkKeyCount || p.readBytes > maxCheckedBytes {
 			return false
@@ -177,7 +186,7 @@ func (p *transactionPlan) addPut(put *wire.NamespacePut) *failure {
 	if len(put.Key) == 0 || len(put.Key) > MaxKeyBytes {
 		return newInvalidFailure("the key has %d bytes, expected 1 to %d", len(put.Key), MaxKeyBytes)
 	}
-	if put.Lease != 0 && p.getLeaseTTL(put.Lease) == 0 {
+	if put.Lease != 0 && p.getLiveLeaseTTL(put.Lease) == 0 {
 		return failureNoLease
 	}
 	p.writtenBytes += len(put.Key) + len(put.Value)
