@@ -19,8 +19,9 @@ The remedy counted the working nodes of the whole cluster, and not those that th
 ## Fix
 
 `findObstacle` examines each node for the partition, and names what stops the one that is nearest to a transfer. Repairs and drains share it.
+Its first form examined every link: with 600 overloaded nodes and 2,040 degraded partitions in the model, one `status` held the leader for 2.3 s. It now examines a link only if that can change the answer.
 
-The memory check places the zone's copies with the planner's own search. That is limited to 2,048 copies, because it runs in each `status` and each scrape.
+The memory check places the zone's copies with the planner's own search. That took 25 ms for each zone of 2,040 copies, and runs in each `status` and each scrape. So it is skipped where the space is ample, and limited to 1,024 copies.
 Above that, it says `yes` only if the sums hold with room for the largest copy left on each node, and otherwise `unknown`.
 
 A stalled node counts toward a zone that is down. A partition in [doubt](../doubt.md) has a `change` that says so. The controller cannot show the later epoch before a member has reported it.

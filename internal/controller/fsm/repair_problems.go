@@ -31,22 +31,28 @@ const (
 type repairCheck struct {
 	*statusReporter
 	// The functions compute their results once, and only if a copy is missing or a node is draining.
-	listReceivers     func() []receiverSpace
+	listReceivers     func() []receiver
 	listImpairedZones func() []string
 	hasMassFailure    func() bool
 }
 
-// receiverSpace is the free space of a node up to its quotas, and up to health.BackgroundQuotaShare of them.
-type receiverSpace struct {
-	node                 *state.Node
-	free, backgroundFree placement.Size
+// receiver is a node that works, with the obstacles that do not depend on the partition.
+type receiver struct {
+	node *state.Node
+	// free is its space up to its quotas, and backgroundFree up to health.BackgroundQuotaShare of them.
+	free, backgroundFree                                       placement.Size
+	isOverQuota, isIsolated, hasFailingTransfers, isOverloaded bool
 }
 
 func (s *statusReporter) newRepairCheck() repairCheck {
-	return repairCheck{s, sync.OnceValue(func() (receivers []receiverSpace) {
+	return repairCheck{s, sync.OnceValue(func() (receivers []receiver) {
 		for _, n := range s.Nodes {
 			if s.health.DescribeFault(n) == "" {
-				receivers = append(receivers, receiverSpace{n, s.health.GetFreeSpace(n, 1), s.health.GetFreeSpace(n, health.BackgroundQuotaShare)})
+				receivers = append(receivers, receiver{
+					node: n, free: s.health.GetFreeSpace(n, 1), backgroundFree: s.health.GetFreeSpace(n, health.BackgroundQuotaShare),
+					isOverQuota: s.health.GetReport(n).IsOverQuota, isIsolated: !s.health.CanHoldCopy(n),
+					hasFailingTransfers: s.planner.HasFailingTransfers(n), isOverloaded: s.health.IsOverloaded(n),
+				})
 			}
 		}
 		return receivers
@@ -54,36 +60,46 @@ func (s *statusReporter) newRepairCheck() repairCheck {
 }
 
 // findObstacle returns what prevents the replacement of member in p, and the node that is nearest to taking the copy, or nil.
-func (c repairCheck) findObstacle(p *state.Partition, member *state.Node, isRepair bool) (nearest obstacle, receiver *state.Node) {
+// It can visit each node for each partition, so it examines a link only if that can change the result.
+func (c repairCheck) findObstacle(p *state.Partition, member *state.Node, isRepair bool) (nearest obstacle, nearestNode *state.Node) {
 	owner, size, excludedZone := c.GetNode(p.Info.Active.Owner), c.health.GetCopySize(p), c.health.FindDispensableZone(p, member)
 	isBackground := isRepair && !member.Info.IsRemoved && slices.Contains(c.listImpairedZones(), member.Info.Zone)
-	for _, space := range c.listReceivers() {
-		var found obstacle
-		switch n := space.node; {
-		case slices.Contains(p.Info.Active.Members, n.Info.Node) || n.IsDraining && !isRepair:
-			continue
+	best := obstacleNone
+	if isBackground && c.health.IsOverloaded(owner) {
+		best = obstacleLoad
+	}
+	for _, r := range c.listReceivers() {
+		n, found := r.node, best
+		switch {
 		case excludedZone != "" && n.Info.Zone == excludedZone:
 			found = obstacleZone
-		case c.health.GetReport(n).IsOverQuota || !size.FitsIn(space.backgroundFree) && (isBackground || !size.FitsIn(space.free)):
+		case r.isOverQuota || !size.FitsIn(r.backgroundFree) && (isBackground || !size.FitsIn(r.free)):
 			found = obstacleSpace
-		case c.health.HasKnownCut(owner, n) || !c.health.CanHoldCopy(n):
+		case r.isIsolated:
 			found = obstacleCut
-		case c.planner.HasFailingTransfers(n):
+		case r.hasFailingTransfers:
 			found = obstacleDisk
-		case c.health.GetTransferLimit(n, isBackground) == 0 || c.health.GetTransferLimit(owner, isBackground) == 0:
+		case r.isOverloaded && isBackground:
 			found = obstacleLoad
-		default:
-			return obstacleNone, n
+		}
+		if found <= nearest || slices.Contains(p.Info.Active.Members, n.Info.Node) || n.IsDraining && !isRepair {
+			continue
+		}
+		if found > obstacleCut && c.health.HasKnownCut(owner, n) {
+			found = obstacleCut
 		}
 		if found > nearest {
-			nearest, receiver = found, space.node
+			nearest, nearestNode = found, n
+		}
+		if nearest == best {
+			break
 		}
 	}
-	return nearest, receiver
+	return nearest, nearestNode
 }
 
 // describeObstacle returns the remedy of an obstacle other than obstacleNone, and the reason for it.
-func describeObstacle(found obstacle, receiver *state.Node) (remedy, reason string) {
+func describeObstacle(found obstacle, nearestNode *state.Node) (remedy, reason string) {
 	switch found {
 	case obstacleZone:
 		return "add a node in another zone", "the copy is rebuilt only outside the owner's zone"
@@ -92,7 +108,7 @@ func describeObstacle(found obstacle, receiver *state.Node) (remedy, reason stri
 	case obstacleCut:
 		return "repair the network", "the owner reaches no node that could take the copy"
 	case obstacleDisk:
-		return "check the disk of " + receiver.Info.Name, "the transfers to " + receiver.Info.Name + " have failed"
+		return "check the disk of " + nearestNode.Info.Name, "the transfers to " + nearestNode.Info.Name + " have failed"
 	case obstacleLoad:
 		return "lower the load", "no copy of a zone is rebuilt by an overloaded node"
 	default:
@@ -114,12 +130,12 @@ func (c repairCheck) describeDegradation(p *state.Partition) (description, remed
 		return "two current copies, and the third is catching up", "wait"
 	}
 	description, memberRemedy := c.describeMissingMember(p, missing)
-	found, receiver := c.findObstacle(p, missing, true)
+	found, nearestNode := c.findObstacle(p, missing, true)
 	switch learner := c.FindNode(p.Plan.GetLearner()); {
 	case learner != nil && found != obstacleCut && (found != obstacleDisk || !c.planner.HasFailingTransfers(learner)):
 		return "two current copies, and a third is being built", "wait"
 	case found != obstacleNone:
-		remedy, reason := describeObstacle(found, receiver)
+		remedy, reason := describeObstacle(found, nearestNode)
 		if memberRemedy != "" && memberRemedy != remedy {
 			remedy = memberRemedy + ", or " + remedy
 		}
@@ -164,8 +180,8 @@ func (c repairCheck) addBlockedDrains(list *problemList) {
 				continue
 			}
 			prefix := fmt.Sprintf("the drain of node %s waits, because ", n.Info.Name)
-			if found, receiver := c.findObstacle(p, n, false); found != obstacleNone {
-				remedy, reason := describeObstacle(found, receiver)
+			if found, nearestNode := c.findObstacle(p, n, false); found != obstacleNone {
+				remedy, reason := describeObstacle(found, nearestNode)
 				list.add(p, "drain_blocked", prefix+reason, remedy)
 			} else if expected := c.FindNode(c.planner.GetProgress(p).ExpectedReceiver); expected != nil {
 				list.add(p, "drain_blocked", prefix+expected.Info.Name+" would keep the copies in distinct zones or racks, but is "+

@@ -122,7 +122,7 @@ func TestZoneWhoseDisksStallIsDown(t *testing.T) {
 }
 
 func TestMemoryCheckOfALargeZoneLeavesAMarginOfOneCopy(t *testing.T) {
-	const partitionCount = 2052
+	const partitionCount = 1028
 	c := newUnstartedCluster(t, clusterShape{nodeCount: 6, rackCount: 1, zoneCount: 3, partitionCount: partitionCount})
 	c.waitUntilHealthy(time.Second)
 	for _, p := range c.leader.Partitions.List() {

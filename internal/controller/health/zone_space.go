@@ -12,7 +12,7 @@ import (
 )
 
 // maxTrialCopyCount bounds the trial placement, which runs in each status and each scrape.
-const maxTrialCopyCount = 2048
+const maxTrialCopyCount = 1024
 
 // spaceCheck predicts whether receivers could rebuild the copies of a zone.
 type spaceCheck struct {
@@ -46,6 +46,7 @@ func (h *View) checkSpace(zone string, survivors []*state.Node) *wire.LossCheck 
 	case c.needed.DiskBytes > spare.DiskBytes:
 		return wire.NewLossCheck("memory", wire.VerdictNo,
 			fmt.Sprintf(format, float64(c.needed.DiskBytes)/1e6, "disk space", float64(spare.DiskBytes)/1e6))
+	case c.isSpaceAmple():
 	case len(c.copies) <= maxTrialCopyCount:
 		if count := c.countUnplacedCopies(); count > 0 {
 			return wire.NewLossCheck("memory", wire.VerdictNo,
@@ -78,6 +79,23 @@ func (c *spaceCheck) sumSpareSpace(margin placement.Size) (spare placement.Size)
 		spare.DiskBytes += min(max(free.DiskBytes, 0), usable.DiskBytes)
 	}
 	return spare
+}
+
+// isSpaceAmple reports whether the copies fit in any order. A receiver rejects one only after it has taken its share of
+// the needed memory, or of the needed disk space. So shares of 2 suffice, apart from those of a partition's two members.
+func (c *spaceCheck) isSpaceAmple() bool {
+	const requiredShare = 2
+	shares := make([]float64, len(c.receivers))
+	for index, n := range c.receivers {
+		free := c.GetFreeSpace(n, BackgroundQuotaShare).Subtract(c.largest)
+		shares[index] = max(min(float64(free.MemoryBytes)/float64(c.needed.MemoryBytes+1), float64(free.DiskBytes)/float64(c.needed.DiskBytes+1)), 0)
+	}
+	slices.Sort(shares)
+	sum := 0.0
+	for _, share := range shares[:max(len(shares)-(placement.CopyCount-1), 0)] {
+		sum += share
+	}
+	return sum >= requiredShare
 }
 
 // countUnplacedCopies places the copies as a repair would.
