@@ -209,7 +209,7 @@ type Request struct {
 	// that have at least this token.
 	StartToken uint64 `protobuf:"varint,59,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
 	// write_fingerprint makes a GET with with_lease_times return may_repeat_applied_write, for an anonymous write with that
-	// content and the key's routing key. An owner of release 0.4.0 ignores it.
+	// content and the key's routing key. A node of release 0.4.0 answers INVALID.
 	WriteFingerprint uint64 `protobuf:"fixed64,60,opt,name=write_fingerprint,json=writeFingerprint,proto3" json:"write_fingerprint,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

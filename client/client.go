@@ -155,8 +155,10 @@ func (c Config) validate() error {
 }
 
 // Close ends all operations, lease handles and watches with ErrClosed, and closes the connections.
-// It releases no lease: those expire. It always returns nil.
+// It releases no lease: those expire. It first waits for cancelled acquisitions, as LeaseOptions.WithdrawalTimeout describes.
+// It always returns nil.
 func (c *Client) Close() error {
+	c.waitForWithdrawals()
 	c.close()
 	return nil
 }

@@ -32,8 +32,8 @@ type LeaseOptions struct {
 	// exclude each other.
 	Permits int
 	// WithdrawalTimeout is the time for which a cancelled acquisition waits until it has left the queue or released its
-	// grant. The default is 500 ms. It then returns ErrUnknown, and the withdrawal continues until Close, so a process
-	// that exits after the cancellation needs more.
+	// grant. The default is 500 ms. It then returns ErrUnknown, and the withdrawal continues until Close. With the default,
+	// Close waits for it until 5 s after the cancellation.
 	WithdrawalTimeout time.Duration
 }
 
@@ -100,6 +100,7 @@ func (c *Client) WaitForLease(ctx context.Context, key string, options LeaseOpti
 func (c *Client) WaitForGrant(ctx context.Context, request *api.Request) (token uint64, err error) {
 	options := LeaseOptions{
 		Holder: string(request.Holder), TTL: time.Duration(request.TtlMs) * time.Millisecond, Value: request.Value,
+		WithdrawalTimeout: clientcore.DefaultWithdrawalTimeout, // The proxy's shutdown waits no longer.
 	}
 	return c.waitForToken(ctx, string(request.Key), options,
 		clientcore.LeaseOptions{
@@ -166,6 +167,20 @@ func (c *Client) acquire(ctx context.Context, key string, options LeaseOptions, 
 		return nil, 0, fmt.Errorf("%w: key %q holds a plain value, not a lease", ErrConditionFailed, key)
 	default:
 		return lease, result.Response.GetToken(), result.Err
+	}
+}
+
+// waitForWithdrawals precedes the close, which would leave the waiters of cancelled acquisitions queued.
+func (c *Client) waitForWithdrawals() {
+	const pollInterval = 5 * time.Millisecond
+	for {
+		c.lock()
+		isWithdrawing := c.core.IsWithdrawing()
+		c.unlock()
+		if !isWithdrawing {
+			return
+		}
+		time.Sleep(pollInterval)
 	}
 }
 

@@ -136,7 +136,9 @@ func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string,
 	waitCtx, stopWait := signal.NotifyContext(command.Context(), lockexec.ListSignals()...)
 	flags.options.WithdrawalTimeout = min(g.timeout, maxWithdrawalTimeout)
 	stopReaping := lockexec.ReapOrphans()
+	stopAborting := abortWithdrawalAtSignal(waitCtx, store)
 	lease, err := takeLock(waitCtx, store, key, flags)
+	stopAborting()
 	stopReaping()
 	stopWait()
 
@@ -175,6 +177,33 @@ func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string,
 		return withExitStatus(result.Status, errAlreadyReported)
 	}
 	return err
+}
+
+// abortWithdrawalAtSignal closes store at a signal after the one that has ended waitCtx, until stop is called. It ignores
+// the signals of the first moment, because a wrapper such as timeout sends one to the process and one to its group.
+func abortWithdrawalAtSignal(waitCtx context.Context, store *client.Client) (stop func()) {
+	const duplicateSignalPeriod = 500 * time.Millisecond
+	stopped := make(chan struct{})
+	stopWatching := context.AfterFunc(waitCtx, func() {
+		time.Sleep(duplicateSignalPeriod)
+		signals := make(chan os.Signal, 1)
+		select {
+		case <-stopped:
+			return
+		default:
+			signal.Notify(signals, lockexec.ListSignals()...)
+			defer signal.Stop(signals)
+		}
+		select {
+		case <-stopped:
+		case <-signals:
+			store.Close()
+		}
+	})
+	return func() {
+		stopWatching()
+		close(stopped)
+	}
 }
 
 // releaseLock frees lease, or acknowledges its revocation, so that the next holder need not wait for its deadline.

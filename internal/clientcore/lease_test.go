@@ -3,6 +3,7 @@ package clientcore
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -199,5 +200,28 @@ func TestCancelledAcquisitionGivesBackWhatItGot(t *testing.T) {
 			expectError(t, h.waitForAcquisition(waiter).err, test.expected)
 			expectAtMost(t, "wait after Cancel", h.Time-cancelledAt, withdrawalTimeout)
 		})
+	}
+}
+
+func TestLockFailsIfEveryWriteTakesOverHalfOfItsTTL(t *testing.T) {
+	for _, isRenewable := range []bool{true, false} {
+		h := newHarness(t, 1, Config{})
+		h.Serve = func(sent attempt) *api.Response {
+			response := &api.Response{Token: 7}
+			if sent.IsRenewal() && !isRenewable {
+				response = &api.Response{Status: api.Status_STATUS_LEASE_LOST}
+			}
+			h.Schedule(150*time.Millisecond, func() { h.Reply(sent, response) })
+			return nil
+		}
+		var failure error
+		options := LeaseOptions{Key: []byte("k"), TTL: 200 * time.Millisecond, Waits: true}
+		h.core.Acquire(options, func(_ *Lease, result Result) { failure = result.Err })
+		h.Advance(10 * time.Second)
+		expectError(t, failure, nil)
+		h.Advance(30 * time.Second)
+		expectError(t, failure, ErrUnknown)
+		expectEqual(t, "the error names the TTL", strings.Contains(failure.Error(), "TTL of 200ms is too short"), true)
+		expectEqual(t, "the grant is released", len(h.GetSent(api.Operation_OPERATION_LEASE_RELEASE)) > 0, true)
 	}
 }

@@ -23,6 +23,12 @@ func (c *Core) Acquire(options LeaseOptions, onDone func(*Lease, Result)) *Acqui
 	return c.leases.Acquire(options, onDone)
 }
 
+// DefaultWithdrawalTimeout applies if LeaseOptions.WithdrawalTimeout is 0.
+const DefaultWithdrawalTimeout = leases.DefaultWithdrawalTimeout
+
+// IsWithdrawing reports whether Close would abort a recent withdrawal of an Acquisition without a WithdrawalTimeout.
+func (c *Core) IsWithdrawing() bool { return c.leases.IsWithdrawing() }
+
 // GetLeaseValidity returns the time, from the first attempt of a renewal, for which the holder may rely on its lease.
 func GetLeaseValidity(ttl time.Duration) time.Duration { return leases.GetLeaseValidity(ttl) }
 

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 )
@@ -81,4 +82,31 @@ func TestNextAcquisitionWaitsForTheWithdrawalOfAnUnknownOne(t *testing.T) {
 		h.Reply(sent, &api.Response{Token: 7})
 	}
 	expectError(t, h.waitForAcquisition(next).err, nil)
+}
+
+// A program may exit once its Close has returned.
+func TestWithdrawalDelaysTheCloseThroughAFailoverButNotAnOutage(t *testing.T) {
+	for _, hasFailover := range []bool{true, false} {
+		h := newHarness(t, 1, Config{})
+		isWithdrawn := false
+		h.Serve = func(sent attempt) *api.Response {
+			if sent.Operation == api.Operation_OPERATION_LOCK_WAIT {
+				return nil
+			}
+			isWithdrawn = isWithdrawn || sent.Operation == api.Operation_OPERATION_LOCK_CANCEL
+			return &api.Response{Ticket: 1}
+		}
+		waiter := h.startAcquisition(true)
+		h.Advance(50 * roundTrip)
+		h.Silent["a"], h.Silent["b"], h.Silent["c"] = true, !hasFailover, !hasFailover
+		if hasFailover {
+			h.Schedule(time.Second, func() { h.SetRoute(1, 2, "b", "c", "a") })
+		}
+		cancelledAt := h.Time
+		waiter.Cancel(context.Canceled)
+		h.waitForAcquisition(waiter)
+		h.RunUntil("the end of the delay", func() bool { return !h.core.IsWithdrawing() })
+		expectEqual(t, "the waiter is withdrawn", isWithdrawn, hasFailover)
+		expectAtMost(t, "delay", h.Time-cancelledAt, 6*time.Second)
+	}
 }

@@ -1,4 +1,4 @@
-# Abandoned waiters stay queued behind haproxy
+# Abandoned waiters behind haproxy kept a free lock from everybody
 
 ## Found by
 
@@ -6,17 +6,28 @@ An independent test of the interfaces, by a model.
 
 ## Symptom
 
-Each gets the lock for 4 s. Callers that retry can so keep a free lock from everybody.
-Trigger: Callers close their `/v1/lock` connections, and haproxy keeps those to the node open, as it does by default.
+Three callers repeated `/v1/lock` through haproxy with its defaults, and closed each connection after 2 s. Nobody had the lock 100 s after its release.
 
 ## Cause
 
-The first heartbeat that could reveal the closed connection comes after 45 s. With three callers that gave up after 2 s, nobody had the lock 100 s after its release.
+haproxy keeps its connection to the node open until a write to the caller fails, and the first heartbeat comes after 45 s. Each abandoned waiter got the lock for 4 s, so the queue grew faster than it shrank.
 
 ## Fix
 
-**Open.** Proposed: Send earlier heartbeats while a call waits.
+If a lease of the key has expired lately, the node writes two spaces, 20 ms apart, before it sends the token. If its connection then closes, it releases the grant.
+At a grant the status is known to be 200, so that costs no status code. The response is delimited by the connection's close.
+
+| Option | Result |
+|---|---|
+| Earlier heartbeats | Not built. Every wait would lose its status code, and the head of the queue would still mostly be a caller that has left since the last one. |
+| A test at every grant | Not built. It would limit a contended lock to 25 handoffs a second. |
+| The test with a chunked response | It passed with a simple proxy, and failed with haproxy 2.6, in 3 of 3 runs. That closed the node's connection 212 to 223 ms after the first space, as it did with a `Content-Length`. |
+| The test with a response that ends with its connection | Chosen. haproxy closes at the second space, also one that follows after 2 ms. A caller had the lock 4.6 s after its release. |
+
+It costs a waiter that has waited for 100 ms one read of the key's history, at most once a second for a key without expiries. After an expiry, up to 100 handoffs take 40 ms longer and end their connections.
+
+**Open:** the first abandoned waiter still has the lock for 4 s. So does each one with an idempotency key, whose repetition may have the same lease, and each one whose reset takes over 20 ms to reach the proxy.
 
 ## Test
 
-`TestWaiterThatGivesUpBehindHaproxyLeavesTheQueue` is an expected failure. It uses a proxy of its own with that behavior.
+`TestAbandonedWaitersBehindHaproxyPassTheLockOnAfterAnExpiry`. `TestWaiterThatGivesUpBehindHaproxyLeavesTheQueue` is an expected failure. Both use a proxy of their own, which does not delay chunks.

@@ -15,7 +15,7 @@ The gateway rejects a write in an ended session itself, so the owner, which know
 ## Fix
 
 The gateway first asks the key's owner, by a `GET` with `write_fingerprint`, whether an equal write has applied. If so, the outcome is unknown. That costs such a rejection one read.
-A flag on the write itself would have saved no request, and an owner of 0.4.0 would have ignored it, and applied the write.
+A node of 0.4.0 rejects that field, and the write then gets `LEASE_LOST` as before.
 
 ## Test
 

@@ -16,8 +16,13 @@ import (
 const (
 	// longPollWait is the wait_ms of LOCK_WAIT. It bounds the time to notice a silent owner.
 	longPollWait = 2 * time.Second
-	// defaultWithdrawalTimeout applies if LeaseOptions.WithdrawalTimeout is 0.
-	defaultWithdrawalTimeout = 500 * time.Millisecond
+	// DefaultWithdrawalTimeout applies if LeaseOptions.WithdrawalTimeout is 0.
+	DefaultWithdrawalTimeout = 500 * time.Millisecond
+	// maxCloseDelay is the time, from the start of such a withdrawal, for which it delays the client's close. It covers a failover.
+	maxCloseDelay = 5 * time.Second
+	// An Acquisition fails once maxSlowWriteCount of its writes, and maxSlowWriteTime in all, have each used half of the TTL.
+	maxSlowWriteCount = 4
+	maxSlowWriteTime  = 15 * time.Second
 )
 
 // LeaseOptions describes a lease to acquire.
@@ -68,6 +73,9 @@ type Acquisition struct {
 	// ticket is the position in the queue, and token the grant that awaits its first renewal. Both can be 0.
 	ticket, token uint64
 	refreshAt     time.Duration
+	// slowWriteCount and slowWriteTime describe the successes that have left too little of the TTL for a Lease.
+	slowWriteCount int
+	slowWriteTime  time.Duration
 	// mayHaveHeld is true once the lease may have been granted, which others can have seen. Any failure is then unknown.
 	mayHaveHeld bool
 	// resumedOrphan is the former handle of the lease with options.Token, if its session was going to release that lease.
@@ -222,10 +230,22 @@ func (a *Acquisition) handleConfirmation(result calls.Result) {
 		a.finish(nil, calls.Result{Err: fmt.Errorf("%w: the lease has session %q with token %d, expected %q with token %d", failure.ErrInvalid,
 			result.Response.SessionKey, result.Response.SessionToken, a.options.SessionKey, a.options.SessionToken)})
 	case a.options.SessionToken == 0 && m.scheduler.Now()-result.FirstAttemptAt > a.options.TTL/2:
-		a.confirm() // Too little of the TTL is left to be useful.
+		a.handleSlowConfirmation(m.scheduler.Now() - result.FirstAttemptAt)
 	default:
 		a.finish(m.newLease(&a.options, a.token, result), result)
 	}
+}
+
+// handleSlowConfirmation follows a success after latency, which has left too little of the TTL to be useful.
+func (a *Acquisition) handleSlowConfirmation(latency time.Duration) {
+	a.slowWriteCount++
+	if a.slowWriteTime += latency; a.slowWriteCount < maxSlowWriteCount || a.slowWriteTime < maxSlowWriteTime {
+		a.confirm()
+		return
+	}
+	a.cause = fmt.Errorf("%w: the TTL of %v is too short for this cluster: %d writes have each taken over half of it, the last %v",
+		failure.ErrUnavailable, a.options.TTL, a.slowWriteCount, latency)
+	a.withdraw(calls.Result{})
 }
 
 // adoptLease completes the options from the renewal of an existing lease. It reports whether that has the expected session.
@@ -277,8 +297,12 @@ func (a *Acquisition) withdraw(result calls.Result) {
 		m.calls.Abandon(a.call)
 		a.finish(nil, calls.Result{Err: &failure.UnknownError{Cause: fmt.Errorf("%w; the lease may be taken until its TTL ends", cause)}})
 	})
-	m.scheduler.SetTimer(&a.timer, m.scheduler.Now()+cmp.Or(a.options.WithdrawalTimeout, defaultWithdrawalTimeout))
+	m.scheduler.SetTimer(&a.timer, m.scheduler.Now()+cmp.Or(a.options.WithdrawalTimeout, DefaultWithdrawalTimeout))
+	if a.options.WithdrawalTimeout == 0 {
+		m.withdrawals[a] = m.scheduler.Now() + maxCloseDelay
+	}
 	handleEnd := func(last calls.Result) {
+		delete(m.withdrawals, a)
 		if last.Response != nil && failure.IsOutcome(last.Response.Status) {
 			a.finish(nil, calls.Result{Err: cause})
 		} else {

@@ -30,17 +30,32 @@ type Manager struct {
 	leases    leaseIndex
 	// orphans holds the attached leases whose handles have ended, and which may still exist.
 	orphans map[leaseID]*orphan
+	// withdrawals holds the time until which each unfinished withdrawal delays the client's close.
+	withdrawals map[*Acquisition]time.Duration
 	// endedRenewals wait for RecycleRenewals.
 	endedRenewals []*renewalCall
 }
 
 // New returns a Manager, which must observe all calls of caller.
 func New(scheduler *scheduler.Scheduler, caller calls.Caller, owners Owners) *Manager {
-	return &Manager{scheduler: scheduler, calls: caller, owners: owners, leases: leaseIndex{}, orphans: map[leaseID]*orphan{}}
+	return &Manager{
+		scheduler: scheduler, calls: caller, owners: owners,
+		leases: leaseIndex{}, orphans: map[leaseID]*orphan{}, withdrawals: map[*Acquisition]time.Duration{},
+	}
 }
 
 // CountKeys returns the number of keys that have a live handle.
 func (m *Manager) CountKeys() int { return len(m.leases) }
+
+// IsWithdrawing reports whether a close would abort a recent withdrawal of an Acquisition without a WithdrawalTimeout.
+func (m *Manager) IsWithdrawing() bool {
+	for _, deadline := range m.withdrawals {
+		if m.scheduler.Now() < deadline {
+			return true
+		}
+	}
+	return false
+}
 
 // ObserveStart ends the handles whose leases request can free.
 func (m *Manager) ObserveStart(request *api.Request) (hasEndedLease bool) {

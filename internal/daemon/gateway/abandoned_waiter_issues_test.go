@@ -30,18 +30,45 @@ func startLingeringProxy(t *testing.T, upstream string) string {
 	return listener.Addr().String()
 }
 
-func TestWaiterThatGivesUpBehindHaproxyLeavesTheQueue(t *testing.T) {
-	issue := xfail.Mark(t)
-	cluster, _ := startCluster(t)
-	lease, err := cluster.Client.Lock(t.Context(), "k", client.LeaseOptions{TTL: time.Hour})
-	check(t, err)
-	caller, err := net.Dial("tcp", startLingeringProxy(t, cluster.GetHTTPAddress("n1")))
+// abandonLock waits for the lock "k" through a lingering proxy, and then closes its connection.
+func abandonLock(t *testing.T, upstream string) {
+	caller, err := net.Dial("tcp", startLingeringProxy(t, upstream))
 	check(t, err)
 	const body = `{"key": "k", "holder": "next"}`
 	_, err = fmt.Fprintf(caller, "POST /v1/lock HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	check(t, err)
 	time.Sleep(500 * time.Millisecond)
 	check(t, caller.Close())
+}
+
+func TestAbandonedWaitersBehindHaproxyPassTheLockOnAfterAnExpiry(t *testing.T) {
+	const waiterCount = 4
+	cluster, e := startDefaultCluster(t)
+	lease, err := cluster.Client.Lock(t.Context(), "k", client.LeaseOptions{TTL: time.Hour})
+	check(t, err)
+	for range waiterCount {
+		abandonLock(t, cluster.GetHTTPAddress("n1"))
+	}
+	check(t, lease.Release(t.Context()))
+	e.expect(200, `"holder":"live"`, "POST", "/v1/lock?timeout=1m", `{"key": "k", "holder": "live"}`)
+	history, err := cluster.Client.GetLeaseHistory(t.Context(), "k")
+	check(t, err)
+	counts := map[client.LeaseState]int{}
+	for _, info := range history.Leases {
+		counts[info.State]++
+	}
+	// On a busy machine, the proxy can miss the time of a test.
+	if counts[client.LeaseHeld] != 1 || counts[client.LeaseExpired] >= waiterCount {
+		t.Errorf("the history has the states %v, expected one held lease and fewer than %d expiries", counts, waiterCount)
+	}
+}
+
+func TestWaiterThatGivesUpBehindHaproxyLeavesTheQueue(t *testing.T) {
+	issue := xfail.Mark(t)
+	cluster, _ := startCluster(t)
+	lease, err := cluster.Client.Lock(t.Context(), "k", client.LeaseOptions{TTL: time.Hour})
+	check(t, err)
+	abandonLock(t, cluster.GetHTTPAddress("n1"))
 	time.Sleep(500 * time.Millisecond)
 	check(t, lease.Release(t.Context()))
 	// On a busy machine, the node may not have read the request yet.

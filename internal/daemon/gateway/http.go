@@ -167,10 +167,13 @@ func (g *Gateway) serveMethod(ctx context.Context, call *httpCall) error {
 }
 
 func (g *Gateway) serveUnary(ctx context.Context, call *httpCall, target route) error {
+	if call.pool == g.pools.waiting {
+		getSender(ctx).waitingCall = call
+	}
 	response, err := target.unary(g.service, ctx, func(message any) error {
 		err := call.decodeJSON(message.(proto.Message), target.isRead)
 		if err == nil && call.needsHeartbeats() {
-			call.heartbeats = call.startHeartbeats("application/json", func() { call.setResetOnClose(true) })
+			call.startUnaryHeartbeats()
 		}
 		return err
 	}, nil)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -51,6 +52,8 @@ func (s *service) explainEndedSession(ctx context.Context, request *api.Request,
 		KeysOnly: true, WithLeaseTimes: true, WriteFingerprint: validation.ComputeFingerprint(request),
 	})
 	switch {
+	case errors.Is(err, client.ErrInvalid): // The owner runs release 0.4.0, which keeps no contents.
+		return sessionErr
 	case !isDecision(response):
 		return err
 	case response.MayRepeatAppliedWrite:

@@ -26,6 +26,8 @@ type senderContext struct {
 	isInCluster bool
 	// mayRepeatLostOutcome is set if the call names a predecessor, whose outcomes may still be expected.
 	mayRepeatLostOutcome bool
+	// waitingCall is nil unless the call is a unary one of HTTP that can wait indefinitely.
+	waitingCall *httpCall
 	// httpMethod is empty for gRPC.
 	httpMethod string
 	// mayBeProxyRetry is the result of that function.

@@ -18,12 +18,13 @@ import (
 // service implements the Store service for both protocols. Its errors are those of package client, or failures.
 type service struct {
 	api.UnimplementedStoreServer
-	backend  backend.Backend
-	stopping context.Context
-	pools    callPools
-	buffers  *limiter.Buffers
-	lists    *listQueue
-	cluster  *clusterChecker
+	backend      backend.Backend
+	expiryChecks expiryChecks
+	stopping     context.Context
+	pools        callPools
+	buffers      *limiter.Buffers
+	lists        *listQueue
+	cluster      *clusterChecker
 	// fetching counts toward maxFetchingBytes.
 	fetching *semaphore.Weighted
 }
@@ -145,9 +146,13 @@ func (s *service) Lock(ctx context.Context, request *api.LockRequest) (*api.Entr
 	}
 	ctx, cancel := s.withShutdown(ctx)
 	defer cancel()
+	startedAt := time.Now()
 	token, err := s.waitForGrant(ctx, call.request)
 	if err == nil {
 		err = s.checkSessionAfterGrant(ctx, call.request, token)
+	}
+	if err == nil {
+		err = s.checkCallerAfterGrant(ctx, call.request, token, time.Since(startedAt))
 	}
 	if err != nil {
 		return nil, err

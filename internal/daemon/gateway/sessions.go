@@ -86,7 +86,7 @@ func (s *service) checkSessionAfterGrant(ctx context.Context, request *api.Reque
 	if !errors.Is(err, client.ErrLeaseLost) {
 		return nil
 	}
-	_, _ = s.backend.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_LEASE_RELEASE, Key: request.Key, Token: token, Scope: request.Scope})
+	s.releaseGrant(ctx, request, token)
 	return err
 }
 

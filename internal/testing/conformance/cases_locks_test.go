@@ -166,3 +166,16 @@ func runSessions(r *run) {
 	attached.waitForEnd()
 	requireRemoval(attached)
 }
+
+// runShortTTL delays each answer by over half of a lock's TTL, so that no renewal leaves enough of it for a handle.
+func runShortTTL(r *run) {
+	const ttl, timeout = 500 * time.Millisecond, time.Minute
+	c := r.connect()
+	c.requireSuccess(command{Op: "put", Key: "{0}/first"})
+	c.setResponseDelay(ttl * 3 / 5)
+	startedAt := r.readClock()
+	granted, _ := c.tryAcquire(ttl, command{Key: "{0}/lock", Waits: true, TimeoutMs: timeout.Milliseconds()})
+	elapsed := r.readClock() - startedAt
+	r.require(granted == nil && elapsed < timeout*3/4, "the lock has returned %v after %v, expected a failure before its timeout", granted, elapsed)
+	r.waitUntilAbsent("{0}/lock")
+}

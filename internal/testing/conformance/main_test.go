@@ -53,6 +53,7 @@ var (
 // The longest cases come first.
 var testCases = []testCase{
 	{name: "lost-attachment", run: runLostAttachment, layout: plainLayout},
+	{name: "short-ttl", run: runShortTTL, layout: plainLayout},
 	{name: "reconnect", run: runReconnect, layout: plainLayout},
 	{name: "isolation", run: runIsolation, layout: zoneLayout},
 	{name: "lost-renewal", run: runLostRenewal, layout: plainLayout},

@@ -29,6 +29,8 @@ _LONG_POLL_SECONDS = 2.0
 _WITHDRAWAL_SECONDS = 0.5
 # A claim checks its session at least this often.
 _MAX_TRANSFER_WAIT_SECONDS = 10.0
+# An acquisition fails once that many of its writes, and that many seconds in all, have each used half of the TTL.
+_MAX_SLOW_WRITE_COUNT, _MAX_SLOW_WRITE_SECONDS = 4, 15.0
 
 
 class Acquisition:
@@ -45,6 +47,7 @@ class Acquisition:
             raise InvalidError(f"session {session.key!r} belongs to another client")
         self._start_time, self._timeout = read_clocks(), timeout
         self._ticket = self._token = 0
+        self._slow_write_count, self._slow_write_seconds = 0, 0.0
 
     async def acquire_lease(self) -> Lease:
         """Sends the request once. A waiter that has expired raises LeaseLostError."""
@@ -76,6 +79,8 @@ class Acquisition:
                     raise ClosedError(engine.closed_error) from error
                 if self._session:
                     self._session.check_held()
+                if self._is_ttl_too_short():
+                    raise UnavailableError(str(error)) from error
                 if get_remaining(self._start_time, self._timeout) == 0:
                     if withdrawals := engine.unresolved.list_blocking_tasks(template, is_write=False):
                         await asyncio.wait(withdrawals, timeout=_WITHDRAWAL_SECONDS)
@@ -103,6 +108,9 @@ class Acquisition:
         if (remaining := get_remaining(self._start_time, self._timeout)) == 0:
             raise UnavailableError(f"the key is still held after {self._timeout:g} s")
         return remaining
+
+    def _is_ttl_too_short(self) -> bool:
+        return self._slow_write_count >= _MAX_SLOW_WRITE_COUNT and self._slow_write_seconds >= _MAX_SLOW_WRITE_SECONDS
 
     def _build_request(self, operation: protocol.Operation, **fields: Any) -> Request:
         return Request(operation=operation, cluster_id=self._request.cluster_id, key=self._request.key, **fields)
@@ -136,6 +144,13 @@ class Acquisition:
         request, caller, session = self._request, self._caller, self._session
         try:
             while grant.ttl_ms and session is None and get_remaining(send_time, grant.ttl_ms / 1000 / 2) == 0:
+                self._slow_write_count += 1
+                self._slow_write_seconds += read_boot_time() - send_time[0]
+                if self._is_ttl_too_short():
+                    raise UnavailableError(
+                        f"the TTL of {grant.ttl_ms} ms is too short for this cluster: "
+                        f"{self._slow_write_count} writes have each taken over half of it"
+                    )
                 send_time, grant = await self._renew_grant()
             if grant.ttl_ms == 0:
                 raise LeaseLostError("it has ended before the answer")

@@ -8,6 +8,9 @@ final class Acquisition {
     /** It also bounds the time to notice a silent owner. */
     private static final long LONG_POLL_MILLIS = 2000;
     private static final long WITHDRAWAL_TIMEOUT = 500 * Clock.MILLISECOND;
+    /** An acquisition fails once that many of its writes, and that much time in all, have each used half of the TTL. */
+    private static final int MAX_SLOW_WRITE_COUNT = 4;
+    private static final long MAX_SLOW_WRITE_TIME = 15 * Clock.SECOND;
 
     private final Client client;
     private final Engine engine;
@@ -25,6 +28,8 @@ final class Acquisition {
     private long ticket;
     private long token;
     private long refreshAt;
+    private int slowWriteCount;
+    private long slowWriteTime;
     /** It is true once the lease may have been granted, which others can have seen. Any failure is then unknown. */
     private boolean mayHaveHeld;
     private EpochKvException failure;
@@ -184,11 +189,23 @@ final class Acquisition {
         } else if (findSessionEnd() != null) {
             withdraw(findSessionEnd());
         } else if (options.session == null && loop.now - ended.firstAttemptAt > options.ttl / 2) {
-            confirmGrant(); // Too little of the TTL is left to be useful.
+            handleSlowConfirmation(loop.now - ended.firstAttemptAt);
         } else {
             markDone(true);
             timer.set(Clock.NEVER);
             successHandler.accept(new Lease(client, key, token, options, ended));
+        }
+    }
+
+    /** Follows a success after latency, which has left too little of the TTL to be useful. */
+    private void handleSlowConfirmation(long latency) {
+        slowWriteCount++;
+        slowWriteTime += latency;
+        if (slowWriteCount < MAX_SLOW_WRITE_COUNT || slowWriteTime < MAX_SLOW_WRITE_TIME) {
+            confirmGrant();
+        } else {
+            withdraw(new EpochKvException(ErrorCode.UNAVAILABLE, "the TTL of " + options.ttl / Clock.MILLISECOND
+                    + " ms is too short for this cluster: " + slowWriteCount + " writes have each taken over half of it"));
         }
     }
 
