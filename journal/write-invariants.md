@@ -28,7 +28,7 @@ An owner cannot tell a standby's failed `if_absent` from that of the caller who 
 The deferral begins at the second rejection, because the time between the two measures the caller's round trip, and most conflicts end with the first. It reuses `OVERLOADED`, which every client retries.
 It begins only if nothing but failures has overtaken the write, or a transaction that starves on one key would defer the failures of another for ever.
 
-The costs: a swap beside standbys takes three attempts instead of two. Their failures wait for one of its round trips, or up to 1 s and their own backoff if it is given up. A caller whose attempts are over 1 s apart still starves.
+The costs: a swap beside standbys takes three attempts instead of two. Their failures wait for one of its round trips, or up to 5 s and their own backoff if it is given up. A caller whose attempts are 5 s apart still starves. [That limit was 1 s at first](bugs/ordered-commands-starve.md).
 
 Over HTTP, with three nodes and the callers on two cores, in three alternating runs:
 

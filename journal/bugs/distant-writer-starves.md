@@ -15,7 +15,11 @@ A permit is valid only while its key is unchanged, and another write arrives wit
 
 ## Fix
 
-**Open.** None is proposed.
+**Open.** Two designs were examined, and neither was built:
+
+- The owner could defer successful writes as it [defers failures](ordered-commands-starve.md). It cannot tell the distant writer's next attempt from a near one's, since both have seen the same version.
+  A reservation would need an identity in the permit, and would stop the key for one distant round trip at each attempt.
+- It could ignore the writes of other callers. But it cannot tell those from the later write of a caller that has given up, which is what a permit must protect.
 
 ## Test
 

@@ -22,9 +22,12 @@ A revocation still overtakes it. `spec/permit.pml` has neither swaps nor shared 
 
 Readers with one holder name still overtake each other.
 
-**Open:** a swap whose attempts are over 1 s apart gets no deferral, and starved in 12 of 12 attempts beside one standby. A longer `maxDeferral` would delay the standby's answers by as much, so the guide states the limit.
-`TestFailedWritesStarveNoSwapWhoseAttemptsAreASecondApart` is its expected failure.
+With a `maxDeferral` of 1 s, a swap in a loop with `sleep 1` got no deferral, and starved in 12 of 12 attempts beside one standby. It is now 5 s, so that swap applies at its third attempt.
+A writer that gives up after two rejections delays the key's failures by up to that long. A write that would succeed is never deferred, and any change of the key ends the deferral.
+
+**Open:** attempts that are 5 s or more apart still starve. No deferral covers every interval within the 10 s for which a request may wait.
+`TestFailedWritesStarveNoSwapWhoseAttemptsAreFiveSecondsApart` is the expected failure.
 
 ## Test
 
-`TestFailedWritesStarveNoOrderedWrite` and `TestOnlyItsOwnHolderOrARevocationOvertakesASharedAcquisition`.
+`TestFailedWritesStarveNoOrderedWrite`, `TestFailedWritesStarveNoSwapWhoseAttemptsAreASecondApart` and `TestOnlyItsOwnHolderOrARevocationOvertakesASharedAcquisition`.

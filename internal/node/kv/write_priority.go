@@ -16,8 +16,9 @@ import (
 
 const (
 	// A deferral lasts for twice the time between two rejections, plus deferralMargin, and at most for maxDeferral.
+	// That covers the usual delays of a retry loop, and half of the time for which a request may wait.
 	deferralMargin = 20 * time.Millisecond
-	maxDeferral    = time.Second
+	maxDeferral    = 5 * time.Second
 )
 
 // rejection is the last rejection of an ordered write of one key that only failures had overtaken.

@@ -65,13 +65,14 @@ func TestPrefixMarkOvertakesAWriteDuringItsDeferral(t *testing.T) {
 	owner.call(abandoned, statusNeverApplied)
 }
 
-func TestFailedWritesStarveNoSwapWhoseAttemptsAreASecondApart(t *testing.T) {
+// repeatSwapBesideStandby passes report the failure if no attempt applies, each of which follows its permit by over interval.
+func repeatSwapBesideStandby(t *testing.T, report func(string, ...any), interval time.Duration) {
 	const attemptCount = 12
-	issue, owner := xfail.Mark(t), newTestOwner(t)
+	owner := newTestOwner(t)
 	swap := listPairWrites(owner.put("key", ""), "value")["swap"]
 	for range attemptCount {
 		attempt := owner.order(swap)
-		for range time.Second/testRoundTrip + 1 {
+		for range interval/testRoundTrip + 1 {
 			owner.advanceClock(testRoundTrip)
 			owner.submit(listPairWrites(&api.Response{}, "")["creation"])
 			owner.commit()
@@ -83,5 +84,15 @@ func TestFailedWritesStarveNoSwapWhoseAttemptsAreASecondApart(t *testing.T) {
 		}
 		requireEqual(t, "status of the swap", response.Status, statusNeverApplied)
 	}
-	issue.Errorf("all %d attempts of the swap were rejected, expected one to apply", attemptCount)
+	report("all %d attempts of the swap were rejected, expected one to apply", attemptCount)
+}
+
+func TestFailedWritesStarveNoSwapWhoseAttemptsAreASecondApart(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, 4 * time.Second} {
+		repeatSwapBesideStandby(t, t.Errorf, interval)
+	}
+}
+
+func TestFailedWritesStarveNoSwapWhoseAttemptsAreFiveSecondsApart(t *testing.T) {
+	repeatSwapBesideStandby(t, xfail.Mark(t).Errorf, 5*time.Second)
 }
