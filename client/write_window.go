@@ -53,8 +53,8 @@ type writeWindow struct {
 	queued, written, sample trackedRequest
 	sampledAt               time.Duration
 	queuedCount             int
-	// The minimum latencies are 0 until they are measured. The queue delay is a latency less its minimum.
-	minReadLatency, minWriteLatency time.Duration
+	// The queue delay is a latency less its base.
+	readBase, writeBase baseLatency
 	// previousQueueDelay is the sample before queueDelay.
 	previousQueueDelay time.Duration
 	// meanExcess is the moving average of getExcessDelay, up to averagedAt.
@@ -106,7 +106,12 @@ func (w *writeWindow) getExcessDelay() time.Duration {
 }
 
 func (w *writeWindow) observeWrite(now time.Duration) {
-	if w.sample.callID == 0 || now-w.sampledAt > sampleTimeout {
+	if w.sample.callID != 0 && now-w.sampledAt > sampleTimeout {
+		w.sample = trackedRequest{}
+		w.readBase.restartPeriod()
+		w.writeBase.restartPeriod()
+	}
+	if w.sample.callID == 0 {
 		w.sample, w.sampledAt = w.queued, now
 	}
 	if w.silentSince == 0 && !w.hasQueuedWrite {
@@ -127,17 +132,15 @@ func (w *writeWindow) observeResponse(response *api.Response, now time.Duration)
 	if response.CallId != w.sample.callID {
 		return
 	}
-	latency, minLatency, isWrite := now-w.sampledAt, &w.minReadLatency, w.sample.isWrite
+	latency, base, isWrite := now-w.sampledAt, &w.readBase, w.sample.isWrite
 	if isWrite {
-		minLatency = &w.minWriteLatency
+		base = &w.writeBase
 	}
 	w.sample = trackedRequest{}
-	// A rejection needs neither a replica nor a disk, so it must not set the minimum. The read of an absent key needs a replica.
+	// A rejection needs neither a replica nor a disk, so it must not set the base. The read of an absent key needs a replica.
 	if response.Status == api.Status_STATUS_OK || response.Status == api.Status_STATUS_NOT_FOUND && !isWrite {
-		if *minLatency == 0 || latency < *minLatency {
-			*minLatency = latency
-		}
-		w.previousQueueDelay, w.queueDelay = w.queueDelay, latency-*minLatency-toleratedQueueDelay
+		base.addSample(latency, now)
+		w.previousQueueDelay, w.queueDelay = w.queueDelay, latency-base.value-toleratedQueueDelay
 		w.meanExcess += (min(w.getExcessDelay(), maxAveragedExcess) - w.meanExcess) * min(now-w.averagedAt, meanExcessTime) / meanExcessTime
 		w.averagedAt = now
 	}

@@ -254,3 +254,28 @@ func TestHeldRequestsShareOneWriteWithoutFurtherTraffic(t *testing.T) {
 		}
 	})
 }
+
+func TestWindowTellsALongerPathFromAQueue(t *testing.T) {
+	const rise = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		variation             time.Duration
+		losesSamples, isQueue bool
+	}{
+		"longer path": {variation: 4 * time.Millisecond},
+		"queue":       {variation: 40 * time.Millisecond, isQueue: true},
+		"full queue":  {losesSamples: true, isQueue: true},
+	} {
+		w := &windowTest{now: time.Second}
+		w.exchange(api.Operation_OPERATION_GET, api.Status_STATUS_OK, testMinLatency)
+		for index := range 300 {
+			if test.losesSamples && index%20 == 0 {
+				w.write(&api.Request{Operation: api.Operation_OPERATION_GET})
+				w.now += 2 * sampleTimeout
+			}
+			w.exchange(api.Operation_OPERATION_GET, api.Status_STATUS_OK, rise+time.Duration(index%2)*test.variation)
+		}
+		if delay := w.getExcessDelay() + w.meanExcess; (delay > time.Millisecond) != test.isQueue {
+			t.Errorf("%s: excess delay %v, expected one: %v", name, delay, test.isQueue)
+		}
+	}
+}
