@@ -1,5 +1,5 @@
 # UNTESTED: this image has never been built.
-# In the root of the checkout: docker build -f deploy/Dockerfile -t epochkv:0.4.0 .
+# In the root of the checkout: docker build -f deploy/Dockerfile -t epochkv:0.5.0 .
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./

@@ -5,7 +5,7 @@
 
   <groupId>io.github.epochkv</groupId>
   <artifactId>epochkv-client</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
 
   <name>epochkv client</name>
   <description>A client of epochkv, a replicated key-value store for locks and leases. It needs only the JDK.</description>

@@ -57,7 +57,7 @@ spec:
             matchLabels: {app: epochkv-controller}
       containers:
         - name: epochkv
-          image: epochkv:0.4.0
+          image: epochkv:0.5.0
           args:
             - controller
             - --listen=:7406

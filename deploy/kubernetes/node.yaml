@@ -58,7 +58,7 @@ spec:
             matchLabels: {app: epochkv-node}
       containers:
         - name: epochkv
-          image: epochkv:0.4.0
+          image: epochkv:0.5.0
           args:
             - node
             - --listen=:7400

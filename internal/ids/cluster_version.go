@@ -25,7 +25,7 @@ const (
 )
 
 // Release names this release. deploy/build reads it for the names of the packages.
-const Release = "0.4.0"
+const Release = "0.5.0"
 
 // OldestSupportedRelease is the first release that supports MinClusterVersion.
 const OldestSupportedRelease = "0.4.0"
