@@ -31,7 +31,7 @@ func NewPoller(loopCount int, pollInterval time.Duration) (*Poller, error) {
 // Run calls step on the Poller's first event loop, between its checks for input, and returns once step reports isDone.
 // step must not block. It is called again after delay at the latest, or after pollInterval if the loop is polling.
 // With one loop, the operations that step starts are sent and answered on one thread, which saves moving their memory
-// between cores. A polling loop meanwhile occupies one of GOMAXPROCS.
+// between cores. A polling loop meanwhile occupies one of GOMAXPROCS. On overloaded cores, all that work gets one thread's share.
 // Only one call of Run may be in progress, and it must return before Close is called.
 func (p *Poller) Run(step func() (delay time.Duration, isDone bool)) { p.loops.Run(step) }
 
