@@ -25,6 +25,8 @@ type BulkOptions struct {
 	GetMaxVersion func(key string) uint64
 	// Actor is the name in which a node revokes for its own caller. The cluster ignores it from any other client.
 	Actor string
+	// Proxy is set if the removal is for another program, whose limits then apply to its list and its writes.
+	Proxy *Proxy
 }
 
 // BulkResult is the answer to DeletePrefix and RevokeLeases. Its counts are set with an error too.
@@ -46,7 +48,7 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string, options BulkOp
 		return BulkResult{}, err
 	}
 	lister := c.NewLister(prefix, options.getListOptions())
-	return c.removeListed(ctx, lister, func(record Record) Operation {
+	return c.removeListed(ctx, lister, options.Proxy, func(record Record) Operation {
 		if options.GetMaxVersion == nil && !c.ordersWrites {
 			return OpDelete(record.Key)
 		}
@@ -74,7 +76,7 @@ func (c *Client) RevokeLeases(ctx context.Context, prefix, holder string, option
 	revoke := func(record Record) Operation {
 		return OpRevoke(record.Key, WithToken(record.Token), Option{isImmediate: options.Immediately, actor: options.Actor})
 	}
-	return c.removeListed(ctx, lister, revoke, func(record Record, _ *BulkResult) bool {
+	return c.removeListed(ctx, lister, options.Proxy, revoke, func(record Record, _ *BulkResult) bool {
 		return options.isProtected(record.Key, record.Token)
 	})
 }
@@ -84,14 +86,19 @@ func (o BulkOptions) isProtected(key string, version uint64) bool {
 }
 
 func (o BulkOptions) getListOptions() ListOptions {
-	return ListOptions{StartAfter: o.StartAfter, Limit: o.Limit, KeysOnly: true}
+	return ListOptions{StartAfter: o.StartAfter, Limit: o.Limit, KeysOnly: true, Proxy: o.Proxy}
 }
 
 // removeListed runs the operation that remove returns for each record of lister that skip rejects, and closes lister.
-func (c *Client) removeListed(ctx context.Context, lister *Lister, remove func(Record) Operation,
+func (c *Client) removeListed(ctx context.Context, lister *Lister, proxy *Proxy, remove func(Record) Operation,
 	skip func(Record, *BulkResult) bool,
 ) (BulkResult, error) {
 	defer lister.Close()
+	prepare := func(request *api.Request) {
+		if c.setOrder(request); proxy != nil {
+			request.Scope = proxy.Scope
+		}
+	}
 	var result BulkResult
 	for lastKey := ""; ; {
 		page, err := lister.Next(ctx)
@@ -111,7 +118,7 @@ func (c *Client) removeListed(ctx context.Context, lister *Lister, remove func(R
 			for index, record := range page[:len(operations)] {
 				operations[index] = remove(record)
 			}
-			page, err = page[len(operations):], result.addOutcomes(c.runBatch(ctx, true, operations))
+			page, err = page[len(operations):], result.addOutcomes(c.runBatch(ctx, prepare, operations))
 		}
 		if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
 			err = &UnknownError{Cause: unknown.Cause} // The WriteID of one key would not resolve the call.

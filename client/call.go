@@ -255,18 +255,16 @@ type BatchResult struct {
 // Batch runs operations concurrently, with one write to each owner, and returns their results in the same order.
 // It is not atomic: each operation succeeds or fails by itself.
 func (c *Client) Batch(ctx context.Context, operations ...Operation) []BatchResult {
-	return c.runBatch(ctx, false, operations)
+	return c.runBatch(ctx, func(*api.Request) {}, operations)
 }
 
-// runBatch is Batch. If followsOrder is true, Config.OrdersWrites applies to it.
-func (c *Client) runBatch(ctx context.Context, followsOrder bool, operations []Operation) []BatchResult {
+// runBatch is Batch, with a call of prepare for each request before it starts.
+func (c *Client) runBatch(ctx context.Context, prepare func(*api.Request), operations []Operation) []BatchResult {
 	calls := make([]*call, len(operations))
 	for index := range operations {
 		calls[index] = c.newOperationCall(&operations[index])
 		calls[index].applyContext(ctx)
-		if followsOrder {
-			c.setOrder(&calls[index].request)
-		}
+		prepare(&calls[index].request)
 	}
 	c.lock()
 	for _, current := range calls {

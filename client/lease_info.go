@@ -86,12 +86,17 @@ func (c *Client) GetLeaseHistory(ctx context.Context, key string) (LeaseHistory,
 	if err != nil {
 		return LeaseHistory{}, err
 	}
+	return NewLeaseHistory(response), nil
+}
+
+// NewLeaseHistory converts the response that Do has returned for LEASE_HISTORY.
+func NewLeaseHistory(response *api.Response) LeaseHistory {
 	history := LeaseHistory{IsComplete: !response.HasMore}
 	for _, event := range response.Events {
 		info := newLeaseInfo(NewRecord(event.Record), getLeaseState(event), event.Record.GetLeaseTimes())
 		history.Leases = append(history.Leases, info)
 	}
-	return history, nil
+	return history
 }
 
 func getLeaseState(event *api.Event) LeaseState {

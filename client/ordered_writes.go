@@ -22,7 +22,7 @@ func (c *Client) setOrder(request *api.Request) {
 // endEarlierWrites precedes a bulk removal. It visits only the keys that exist, so no earlier write may create one later.
 func (c *Client) endEarlierWrites(ctx context.Context, prefix string) error {
 	if c.ordersWrites {
-		err := fanout.MarkPrefix(ctx, c, []byte(prefix), func(routing.Range, uint64) {})
+		err := fanout.MarkPrefix(ctx, c, []byte(prefix), 0, func(routing.Range, uint64) {})
 		if err != nil {
 			return err
 		}

@@ -15,19 +15,19 @@ import (
 const markConcurrency = 64
 
 // MarkPrefix sends MARK_PREFIX to each partition that can have a key with prefix. It reports the hashes and the version
-// of each, one at a time and in any order.
-func MarkPrefix(ctx context.Context, store Requester, prefix []byte, report func(hashes routing.Range, version uint64)) error {
-	err := markPartitions(ctx, store, prefix, report)
+// of each, one at a time and in any order. scope is as in api.Request.
+func MarkPrefix(ctx context.Context, store Requester, prefix []byte, scope uint64, report func(hashes routing.Range, version uint64)) error {
+	err := markPartitions(ctx, store, prefix, scope, report)
 	if errors.Is(err, clientcore.ErrUnknown) { // A mark changes no key.
 		return fmt.Errorf("%w: %s", clientcore.ErrUnavailable, err.Error())
 	}
 	return err
 }
 
-func markPartitions(ctx context.Context, store Requester, prefix []byte, report func(routing.Range, uint64)) error {
+func markPartitions(ctx context.Context, store Requester, prefix []byte, scope uint64, report func(routing.Range, uint64)) error {
 	hash := routing.HashKey(prefix)
 	newRequest := func() *api.Request {
-		return &api.Request{Operation: api.Operation_OPERATION_MARK_PREFIX, Key: prefix, RouteHash: hash}
+		return &api.Request{Operation: api.Operation_OPERATION_MARK_PREFIX, Key: prefix, RouteHash: hash, Scope: scope}
 	}
 	if routing.FindTag(prefix) != nil {
 		response, err := store.Do(ctx, newRequest())

@@ -62,7 +62,7 @@ func (s *service) hasRecentExpiry(ctx context.Context, key []byte) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, grantCheckTimeout)
 	defer cancel()
-	history, _ := s.backend.GetLeaseHistory(ctx, string(key)) // Without it, the grant stands.
+	history, _ := s.readLeaseHistory(ctx, key) // Without it, the grant stands.
 	hasExpiry := slices.ContainsFunc(history.Leases, func(lease client.LeaseInfo) bool {
 		return lease.State == client.LeaseExpired && now.Sub(lease.EndedAt) < maxExpiryAge
 	})

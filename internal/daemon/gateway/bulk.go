@@ -16,7 +16,7 @@ func (s *service) DeletePrefix(ctx context.Context, request *api.DeletePrefixReq
 		return nil, err
 	}
 	options := client.BulkOptions{
-		StartAfter: startAfter, Limit: bulkPageLength, AllowEmptyPrefix: request.AllowEmptyPrefix,
+		StartAfter: startAfter, Limit: bulkPageLength, AllowEmptyPrefix: request.AllowEmptyPrefix, Proxy: &client.Proxy{Scope: getScope(ctx)},
 	}
 	if options.GetMaxVersion, err = getSender(ctx).decodeBulkPermit(request.Permit, prefix); err != nil {
 		return nil, err
@@ -34,7 +34,7 @@ func (s *service) RevokeLeases(ctx context.Context, request *api.RevokeLeasesReq
 	if err := authorize(ctx, revocation); err != nil {
 		return nil, err
 	}
-	options.Actor = revocation.Actor
+	options.Actor, options.Proxy = revocation.Actor, &client.Proxy{Scope: revocation.Scope}
 	if options.GetMaxVersion, err = getSender(ctx).decodeBulkPermit(request.Permit, prefix); err != nil {
 		return nil, err
 	}

@@ -34,12 +34,21 @@ func (s *service) GetLease(ctx context.Context, request *api.GetRequest) (*api.L
 	return info, nil
 }
 
+// readLeaseHistory counts toward the limits of the sender of ctx.
+func (s *service) readLeaseHistory(ctx context.Context, key []byte) (client.LeaseHistory, error) {
+	response, err := s.backend.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_LEASE_HISTORY, Key: key, Scope: getScope(ctx)})
+	if err != nil {
+		return client.LeaseHistory{}, err
+	}
+	return client.NewLeaseHistory(response), nil
+}
+
 func (s *service) GetLeaseHistory(ctx context.Context, request *api.GetRequest) (*api.LeaseHistory, error) {
 	key, err := authorizeKey(ctx, request, api.Operation_OPERATION_LEASE_HISTORY)
 	if err != nil {
 		return nil, err
 	}
-	history, err := s.backend.GetLeaseHistory(ctx, key)
+	history, err := s.readLeaseHistory(ctx, []byte(key))
 	if err != nil {
 		return nil, err
 	}

@@ -156,7 +156,7 @@ func (s *service) getPrefixPermit(ctx context.Context, request *api.PermitReques
 	}
 	defer release()
 	var spans []permitSpan
-	err = fanout.MarkPrefix(ctx, s.backend, []byte(prefix), func(hashes routing.Range, version uint64) {
+	err = fanout.MarkPrefix(ctx, s.backend, []byte(prefix), getScope(ctx), func(hashes routing.Range, version uint64) {
 		spans = append(spans, permitSpan{hashes, version})
 	})
 	if err != nil {
