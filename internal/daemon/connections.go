@@ -3,11 +3,13 @@ package daemon
 import (
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"net"
 	"syscall"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/limiter"
+	"github.com/epochkv/epochkv/internal/security"
 )
 
 // reservedFileCount is the number of file descriptors that clients cannot take from the log and the member links.
@@ -55,7 +57,10 @@ func (d *Daemon) admitHTTP(connection net.Conn, state *tls.ConnectionState) (rel
 		return nil, err
 	}
 	if state != nil {
-		identity, _ := d.settings.Security.Authenticate(*state)
+		identity, err := d.settings.Security.Authenticate(*state)
+		if errors.Is(err, security.ErrCertificateEnded) {
+			identity.CheckValidity = func() error { return err }
+		}
 		d.httpValidity.Add(connection, identity)
 	}
 	return func() {

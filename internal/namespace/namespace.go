@@ -74,7 +74,7 @@ type Handle struct {
 func NewHandle(store fanout.Requester, name string) *Handle {
 	tag := GetTag(name)
 	digest := sha256.Sum256(tag)
-	return &Handle{name: name, tag: tag, scope: binary.LittleEndian.Uint64(digest[:]) | 1, store: store}
+	return &Handle{name: name, tag: tag, scope: binary.LittleEndian.Uint64(digest[:]) &^ 1, store: store}
 }
 
 // GetTag returns the key that routes the calls of the namespace with name.
@@ -84,6 +84,7 @@ func GetTag(name string) []byte { return []byte("{" + name + "}") }
 func (h *Handle) Name() string { return h.name }
 
 // Scope returns the scope of the namespace's requests, so each namespace is a tenant with limits of its own.
+// It is even, and that of a certificate is odd, so no certificate's name shares it.
 func (h *Handle) Scope() uint64 { return h.scope }
 
 type encodable interface{ MarshalVT() ([]byte, error) }

@@ -28,6 +28,9 @@ const reloadInterval = time.Second
 
 const maxCachedCallerCount = 256
 
+// ErrCertificateEnded is the cause if a certificate has expired, or has lost its authority, since its connection's handshake.
+var ErrCertificateEnded = errors.New("the certificate of the connection is no longer valid")
+
 var errNoVerifiedChain = errors.New("the connection has no verified certificate")
 
 // Credentials holds the files of an identity's directory, and follows their changes. It is safe for concurrent use.
@@ -312,6 +315,7 @@ func (c *Credentials) CheckChains(chains [][]*x509.Certificate) error {
 		if err = checkChain(chain, current.roots); err == nil || current.verifiesClient(chain) {
 			return nil
 		}
+		err = fmt.Errorf("%w: %w", ErrCertificateEnded, err)
 	}
 	return err
 }

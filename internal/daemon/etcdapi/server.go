@@ -23,6 +23,7 @@ import (
 	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/limiter"
 	"github.com/epochkv/epochkv/internal/namespace"
+	"github.com/epochkv/epochkv/internal/security"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -116,6 +117,9 @@ func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*ca
 // withCaller authorizes a call, and returns its context.
 func (s *Server) withCaller(ctx context.Context, state *tls.ConnectionState, flow *pacedconn.Flow) (context.Context, error) {
 	name, err := s.config.SelectNamespace(state)
+	if errors.Is(err, security.ErrCertificateEnded) { // The connection is about to be closed, and the next can have a renewed certificate.
+		return nil, status.Errorf(codes.Unavailable, "epochkv: %v", err)
+	}
 	if err != nil {
 		return nil, status.Errorf(codes.PermissionDenied, "epochkv: %v", err)
 	}
@@ -224,7 +228,7 @@ func toStatusError(err error) error {
 // newHeader returns the header of a response at revision. Its term is the epoch of the namespace's partition.
 func (s *Server) newHeader(t *tenant, result *namespace.Result, revision int64) *etcdserverpb.ResponseHeader {
 	return &etcdserverpb.ResponseHeader{
-		ClusterId: result.ClusterID ^ t.calls.Scope(), MemberId: s.memberID, Revision: revision, RaftTerm: result.Epoch,
+		ClusterId: result.ClusterID ^ (t.calls.Scope() | 1), MemberId: s.memberID, Revision: revision, RaftTerm: result.Epoch,
 	}
 }
 
