@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -15,6 +16,8 @@ type identity struct {
 	name  string
 	// certificate is the last one that was presented, or nil.
 	certificate *tls.Certificate
+	// ignoredName is the last other name that keepName has reported.
+	ignoredName string
 }
 
 // observeHandshakes returns a copy of config, which can be nil, whose certificates all have one name.
@@ -53,6 +56,10 @@ func (i *identity) keepName(certificate *tls.Certificate) *tls.Certificate {
 	defer i.mutex.Unlock()
 	if i.certificate == nil || name == i.name {
 		i.name, i.certificate = name, certificate
+	} else if name != i.ignoredName {
+		i.ignoredName = name
+		slog.Warn("epochkv: keeping the previous certificate, because the new one has another name; create a new Client before it expires",
+			"name", name, "expected_name", i.name)
 	}
 	return i.certificate
 }

@@ -29,4 +29,10 @@ A `Client` presents only certificates with the name of its first. It goes on wit
 
 ## Cost
 
-A new name needs a new `Client`. Until then the old certificate stays in use, and no error says so before it expires.
+A new name needs a new `Client`. Until then the old certificate stays in use. Each client logs a warning, Go at its next handshake (`TestCertificateWithAnotherNameIsReportedOnce`).
+
+## What stays open
+
+The calls fail once the old certificate has expired (`TestCertificateWithAnotherNameReplacesAnExpiredOne`). Taking the new name at that time was considered, and not built:
+a write in doubt can then never be resolved, and a node may still hold an attempt of it, which would overwrite the client's next write.
+A fix must resolve every such write under the old name, with new writes stopped, before it changes all connections together.

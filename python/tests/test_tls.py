@@ -9,6 +9,7 @@ import pytest
 
 import epochkv
 from cluster import BINARY, TIMEOUT_SECONDS, start_cluster, wait_until
+from epochkv._native.connection import Connection
 
 
 @pytest.fixture(scope="module")
@@ -73,6 +74,20 @@ def test_unusable_files_leave_the_previous_certificate(issue_identity, monkeypat
     assert tls.get_context() is context
     issue_identity("worker", "--write", "a")
     assert tls.get_context() is not context
+
+
+def test_connection_ends_with_the_certificate_of_its_node(tls_cluster, issue_identity, monkeypatch):
+    closed_connections, close, get_time = [], Connection.close, time.time
+    tls = epochkv.load_tls(issue_identity("worker", "--write", "a"))
+    with epochkv.Client(tls_cluster.endpoints[0], tls=tls, endpoints_only=True) as client:
+        client.get("a")
+        monkeypatch.setattr(Connection, "close", lambda self: (closed_connections.append(self), close(self)))
+        monkeypatch.setattr(time, "time", lambda: get_time() + 20 * 365 * 24 * 3600)
+        deadline = time.monotonic() + 10
+        while not closed_connections:
+            assert time.monotonic() < deadline, "the connection is open 10 s after the certificate's expiry"
+            client.get("a")
+            time.sleep(0.1)
 
 
 def test_node_must_have_the_dialed_name(tls_cluster, issue_identity, monkeypatch):

@@ -6,6 +6,7 @@ import encodings.idna  # noqa: F401 - A fork during its first use would inherit 
 import socket
 import struct
 import threading
+import time
 from collections.abc import Callable
 from ssl import SSLContext
 from typing import Any, cast
@@ -49,6 +50,9 @@ class Connection(asyncio.Protocol):
             self._transport.write(self._tls.encrypt(b""))
             if isinstance(error := await events.get(), Exception):
                 raise error
+
+    def has_expired_certificate(self) -> bool:
+        return self._tls is not None and time.time() > self._tls.expiry_time
 
     def send_frame(self, payload: bytes) -> None:
         output = self._output

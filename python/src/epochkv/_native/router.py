@@ -315,13 +315,15 @@ class Router:
             self.engine.reviewer.schedule_review()
 
     async def _maintain_connections(self) -> None:
-        """Replaces the connections that have an earlier certificate, and drops idle connections and departed nodes."""
+        """Replaces connections with an earlier or expired certificate. Drops idle connections and departed nodes."""
         while True:
             await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
             now, tls_context = time.monotonic(), self.tls.get_context() if self.tls else None
             for node in self.list_connections():
                 if node.connection and not node.attempts and now - node.heard_time > _IDLE_SECONDS:
                     node.disconnect()
+                elif node.connection and node.connection.has_expired_certificate():
+                    node.fail_connection(UnavailableError(f"{node.address}: the server's certificate has expired"))
                 elif node.connection and node.connection.tls_context is not tls_context:
                     node.start_dial(now)
             if len(self.nodes) > len(self.endpoints) + 3 * len(self.table.routes):
