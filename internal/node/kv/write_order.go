@@ -24,8 +24,9 @@ const (
 	generationDuration  = api.IdempotencyGracePeriod
 	// markBytes estimates the memory of a mark or a renewalRun in its map.
 	markBytes = 40
-	// maxPrefixLengthCount bounds the lookups for one key. A generation also ends with that many lengths of marked prefixes.
-	maxPrefixLengthCount = 64
+	// Once a generation has marked prefixes of maxPrefixLengthCount lengths, it shortens a prefix of a further length above
+	// exactPrefixBytes to a multiple of prefixStepBytes. That bounds the lookups for one key.
+	maxPrefixLengthCount, exactPrefixBytes, prefixStepBytes = 64, 128, 64
 )
 
 // markKind separates the marks of one key.
@@ -62,7 +63,7 @@ func hashMark(kind markKind, name []byte) uint64 { return xxh3.HashSeed(name, ui
 type markGeneration struct {
 	versions    map[uint64]ids.Version
 	lastVersion ids.Version
-	// prefixLengths holds the distinct lengths of the markPrefixWrite in versions.
+	// prefixLengths holds the distinct lengths of the markPrefixWrite in versions, in ascending order.
 	prefixLengths []int
 }
 
@@ -103,9 +104,10 @@ func (t *markTable) getWriteVersion(name []byte) ids.Version {
 	version := t.getVersion(markWrite, name)
 	for _, generation := range [...]*markGeneration{&t.previous, &t.current} {
 		for _, length := range generation.prefixLengths {
-			if length <= len(name) {
-				version = max(version, generation.versions[hashMark(markPrefixWrite, name[:length])])
+			if length > len(name) {
+				break
 			}
+			version = max(version, generation.versions[hashMark(markPrefixWrite, name[:length])])
 		}
 	}
 	return version
@@ -125,7 +127,7 @@ func (t *markTable) rotate(now time.Duration) {
 
 // makeRoom ends the current generation if it is full.
 func (t *markTable) makeRoom(now time.Duration) {
-	if t.getGenerationLength() >= maxGenerationLength || len(t.current.prefixLengths) >= maxPrefixLengthCount {
+	if t.getGenerationLength() >= maxGenerationLength {
 		t.rotate(now)
 	}
 }
@@ -149,9 +151,13 @@ func (e *Evaluator) addMark(kind markKind, name []byte) {
 
 // markPrefix evaluates MARK_PREFIX. Its entry has no effect, but gives the response a commit_version that the mark accepts.
 func (e *Evaluator) markPrefix(request *api.Request, _ *api.Response) {
-	e.addMark(markPrefixWrite, request.Key)
-	if current := &e.marks.current; !slices.Contains(current.prefixLengths, len(request.Key)) {
-		current.prefixLengths = append(current.prefixLengths, len(request.Key))
+	current, prefix := &e.marks.current, request.Key
+	if len(prefix) > exactPrefixBytes && len(current.prefixLengths) >= maxPrefixLengthCount && !slices.Contains(current.prefixLengths, len(prefix)) {
+		prefix = prefix[:len(prefix)-len(prefix)%prefixStepBytes]
+	}
+	e.addMark(markPrefixWrite, prefix)
+	if index, isFound := slices.BinarySearch(current.prefixLengths, len(prefix)); !isFound {
+		current.prefixLengths = slices.Insert(current.prefixLengths, index, len(prefix))
 	}
 	e.advanceVersion()
 }

@@ -326,6 +326,19 @@ func TestMarkOfALongPrefixCoversOnlyItsKeys(t *testing.T) {
 	owner.requireOvertaken(own)
 }
 
+func TestMarksOfPrefixesOfManyLengthsOvertakeNoOtherKey(t *testing.T) {
+	owner := newTestOwner(t)
+	owner.put("other", "")
+	neighbor := owner.order(newPut("b/key"))
+	for length := range 1000 {
+		prefix := fmt.Sprintf("a/%d/%s", length, strings.Repeat("x", length))
+		own := owner.order(newPut(prefix + "key"))
+		owner.call(&api.Request{Operation: api.Operation_OPERATION_MARK_PREFIX, Key: []byte(prefix)}, statusOK)
+		owner.requireOvertaken(own)
+	}
+	owner.call(neighbor, statusOK)
+}
+
 func TestOnlyTheLifecycleOfANamespaceOvertakesItsOrderedWrite(t *testing.T) {
 	const operation = api.Operation_OPERATION_NAMESPACE_WRITE
 	settings := &wire.NamespaceSettings{QuotaBytes: 1 << 20}
