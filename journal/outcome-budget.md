@@ -37,7 +37,9 @@ These are [documented limits](../docs/reference/limits.md#quotas), and no longer
 
 - Over about 600,000 keyed deletes in 11 minutes count toward the quota again.
 - Results beyond the budget are dropped early. Acknowledgements from clients would free most of them at once, but need an index by client.
-- The key sets of very many leases can together exceed the reserve, by about 3 KB for each lease.
+- The key sets of very many leases can together exceed the reserve, by about 3 KB for each lease. This one has the expected failure `TestKeyedRenewalsOfManyLeasesStayWithinTheReserve`.
+  Three remedies were considered, and none built. Rejecting the renewals ends live leases. Forgetting keys lets an old value overwrite a new one.
+  Charging each lease 3 KB in advance would multiply the memory of the usual lease, which has no keys.
 
 ## The reserve during an upgrade
 

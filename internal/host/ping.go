@@ -20,10 +20,11 @@ const maxPingBytes = 64
 
 // IsPing reports whether payload is an encoded PING whose fields are in order.
 func IsPing(payload []byte) bool {
-	return len(payload) <= maxPingBytes && peekOperation(payload) == api.Operation_OPERATION_PING
+	return len(payload) <= maxPingBytes && PeekOperation(payload) == api.Operation_OPERATION_PING
 }
 
-func peekOperation(payload []byte) api.Operation {
+// PeekOperation returns the operation of an encoded request whose fields are in order, and otherwise UNSPECIFIED.
+func PeekOperation(payload []byte) api.Operation {
 	const callIDTag, operationTag = 1 << 3, 2 << 3
 	if len(payload) > 0 && payload[0] == callIDTag {
 		_, length := protowire.ConsumeVarint(payload[1:])

@@ -45,3 +45,5 @@ The table has the age of the oldest renewal, which is 5.3 s without a delay. The
 
 Every run on one core still had failovers. The last column adds `OPERATION_STREAM` to `IsQuery` in `api/class.go`, so that 16 times fewer rejected additions wait in front of a renewal.
 Its gain was within the noise, and it was not kept.
+
+The scheduler has since begun to [charge these requests by their time](slow-requests-delay-other-tenants.md).

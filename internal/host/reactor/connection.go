@@ -31,10 +31,10 @@ type connection struct {
 	heartbeatKeys heartbeatKeys
 	// sharedLink is set if a link sends on the connection.
 	sharedLink *linkConnection
-	// queuedBytes is the size of the requests in the dispatcher's queue, and suspended the stream while they are too large.
-	// Both belong to the connection's event loop.
-	queuedBytes int
-	suspended   *eventloop.Stream[*connection]
+	// queuedBytes and queuedCount measure the requests in the dispatcher's queue, and suspended is the stream while
+	// hasQueuedTooMuch. resumeCount, unless it is 0, is the queuedCount that ends that. All belong to the connection's event loop.
+	queuedBytes, queuedCount, resumeCount int
+	suspended                             *eventloop.Stream[*connection]
 	// inputAccount and outputAccount count the buffers of an admitted client.
 	inputAccount, outputAccount *limiter.Account
 }

@@ -25,6 +25,9 @@ const (
 	// maxConnectionBytes is the size of a connection's queued requests above which it is not read. With less, one client's
 	// backlog could wait in its socket, in front of its renewals, without causing a queue delay.
 	maxConnectionBytes = 1 << 20
+	// A connection with minFloodCount queued requests, whose next finds the queue full, is not read until half of them have
+	// left. Rejecting all that it can send would take the loop's time. A client that obeys its windows has fewer.
+	minFloodCount = 256
 )
 
 var queueRejection = rejection{api.Status_STATUS_OVERLOADED, errors.New("the node has too many queued requests")}
@@ -81,7 +84,8 @@ func (d *dispatcher) admitWhole(in *input) bool {
 			return false
 		}
 		f := &in.frames[index]
-		cost += requestqueue.GetCost(f.payload, index == 0 || in.frames[index-1].id != f.id)
+		f.operation = findTimedOperation(f.payload)
+		cost += requestqueue.GetCost(f.payload, index == 0 || in.frames[index-1].id != f.id) + d.server.requestTimes.getCost(f.operation)
 	}
 	d.charge(in, cost)
 	return true
@@ -117,7 +121,7 @@ func (d *dispatcher) queueFrames(in *input) {
 	in.frames = remaining
 	for _, batch := range in.batches {
 		for _, stream := range batch.Streams {
-			if stream.Value.queuedBytes > maxConnectionBytes {
+			if stream.Value.hasQueuedTooMuch() {
 				stream.Value.suspended = stream
 				stream.Suspend()
 			}
@@ -132,10 +136,15 @@ func (d *dispatcher) queueFrame(f inputFrame) (isQueued bool) {
 	if f.caller != nil {
 		request.Scope = f.caller.GetScope(request.Scope)
 	}
-	f.payload, f.input = nil, nil
+	f.operation, f.payload, f.input = findTimedOperation(f.payload), nil, nil
 	request.Value = f
-	if isQueued = d.queue.Push(&request); isQueued && f.connection != nil {
-		f.connection.queuedBytes += getQueuedBytes(request.Payload)
+	isQueued = d.queue.Push(&request)
+	switch client := f.connection; {
+	case client == nil:
+	case isQueued:
+		client.queuedBytes, client.queuedCount = client.queuedBytes+getQueuedBytes(request.Payload), client.queuedCount+1
+	case client.queuedCount >= minFloodCount && client.identity.getConnectionCost() > 0: // A gateway serves other tenants too.
+		client.resumeCount = client.queuedCount / 2
 	}
 	return isQueued
 }
@@ -144,8 +153,9 @@ func (d *dispatcher) queueFrame(f inputFrame) (isQueued bool) {
 func (d *dispatcher) takeRound() *input {
 	in, now := spareInputs.Get(), time.Duration(eventloop.GetCurrentArrivalTime())
 	totalCost, expiredCount := 0, uint64(0)
+	getTimeCost := func(f inputFrame) int { return d.server.requestTimes.getCost(f.operation) }
 	for d.queue.StartRound(backgroundRoundCost); totalCost < maxRoundCost && d.queue.CanContinueRound(); {
-		request, cost := d.queue.Pop(now)
+		request, cost := d.queue.PopWithCost(now, getTimeCost)
 		if request.IsQuery {
 			cost *= queryCostFactor
 		}
@@ -160,7 +170,7 @@ func (d *dispatcher) takeRound() *input {
 			in.frames, totalCost = append(in.frames, f), totalCost+cost
 		}
 		if client != nil {
-			client.removeQueuedBytes(getQueuedBytes(request.Payload))
+			client.removeQueuedRequest(getQueuedBytes(request.Payload))
 		}
 	}
 	if expiredCount > 0 {
@@ -179,8 +189,16 @@ func getQueuedBytes(payload []byte) int {
 	return len(payload)
 }
 
-func (client *connection) removeQueuedBytes(byteCount int) {
-	if client.queuedBytes -= byteCount; client.suspended != nil && client.queuedBytes <= maxConnectionBytes {
+func (client *connection) hasQueuedTooMuch() bool {
+	return client.queuedBytes > maxConnectionBytes || client.resumeCount > 0
+}
+
+func (client *connection) removeQueuedRequest(byteCount int) {
+	client.queuedBytes, client.queuedCount = client.queuedBytes-byteCount, client.queuedCount-1
+	if client.queuedCount <= client.resumeCount {
+		client.resumeCount = 0
+	}
+	if client.suspended != nil && !client.hasQueuedTooMuch() {
 		client.suspended.Resume()
 		client.suspended = nil
 	}

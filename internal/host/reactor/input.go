@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/epochkv/epochkv/api"
@@ -38,6 +39,8 @@ type inputFrame struct {
 	rejection *rejection
 	arrivedAt eventloop.ArrivalTime
 	strands   host.StrandSet
+	// operation is set by a dispatcher.
+	operation timedOperation
 	isMessage bool
 	// isDiscarded is set after a frame for which the connection was rejected.
 	isDiscarded bool
@@ -246,6 +249,11 @@ func (t *strand) handleFrame(f *inputFrame) {
 		}
 	case f.isMessage:
 		err = t.handler.HandleMessage(f.payload)
+	case f.operation != 0:
+		t.announceQueueDelay(f.arrivedAt)
+		startedAt := time.Now()
+		err = t.handler.HandleRequest(f.id, f.caller, f.payload)
+		t.server.requestTimes.addSample(f.operation, time.Since(startedAt))
 	default:
 		t.announceQueueDelay(f.arrivedAt)
 		err = t.handler.HandleRequest(f.id, f.caller, f.payload)

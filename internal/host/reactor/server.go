@@ -176,8 +176,9 @@ type Server struct {
 	backlog                    *backlog
 	validity                   ValidityChecker
 	// datagrams is indexed by event loop. It is empty without Config.DatagramSockets.
-	datagrams   []*datagramServer
-	ticketCount atomic.Uint64
+	datagrams    []*datagramServer
+	requestTimes requestTimes
+	ticketCount  atomic.Uint64
 
 	// process, router and strands are constant once the process is constructed. router is process, or nil.
 	process host.Process

@@ -188,6 +188,11 @@ func (q *Queue[T]) selectClass() (next api.RequestClass) {
 // Pop removes the next request from a queue that is not empty, and returns its cost. A copied payload is valid until the
 // next Push. A request that has expired at now costs nothing, and the caller should drop it.
 func (q *Queue[T]) Pop(now time.Duration) (request Request[T], cost int) {
+	return q.PopWithCost(now, func(T) int { return 0 })
+}
+
+// PopWithCost is Pop, and adds the result of getCost for the request's Value to its cost.
+func (q *Queue[T]) PopWithCost(now time.Duration, getCost func(T) int) (request Request[T], cost int) {
 	classIndex := q.selectClass()
 	c := &q.classes[classIndex]
 	for (*c.turns.At(0)).deficit <= 0 {
@@ -211,16 +216,16 @@ func (q *Queue[T]) Pop(now time.Duration) (request Request[T], cost int) {
 		source.copies.Drop(removed.copiedBytes)
 	}
 	if !request.IsExpired(now) {
-		cost = GetCost(request.Payload, startsTurn) + int(request.ExtraCost)
+		if cost = GetCost(request.Payload, startsTurn) + int(request.ExtraCost); classIndex == api.RequestClass_REQUEST_CLASS_BACKGROUND {
+			q.backgroundCredit -= cost // With getCost, one page of a backup would take the credit of several rounds.
+		}
+		cost += getCost(request.Value)
 	}
 	weightedCost := cost
 	if request.IsQuery {
 		weightedCost *= queryStride
 	}
 	source.deficit, owner.deficit = source.deficit-cost, owner.deficit-weightedCost
-	if classIndex == api.RequestClass_REQUEST_CLASS_BACKGROUND {
-		q.backgroundCredit -= cost
-	}
 	q.virtualTime, c.virtualTime = c.virtualTime, c.virtualTime+int64(cost)*strides[classIndex]
 	byteCount := entryBytes + removed.copiedBytes
 	q.length, c.byteCount, owner.byteCount = q.length-1, c.byteCount-byteCount, owner.byteCount-byteCount

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestOldRenewalAtQuotaNeitherAppliesAgainNorFails(t *testing.T) {
@@ -64,4 +65,30 @@ func TestFullBlocksOfABusyLeaseExpire(t *testing.T) {
 	owner.advanceClock(api.IdempotencyGracePeriod)
 	requireEqual(t, "has an expired hash", owner.evaluator.isInRenewalKeySet(name, filledHashCount-1), false)
 	requireEqual(t, "has the latest hash", owner.evaluator.isInRenewalKeySet(name, filledHashCount), true)
+}
+
+func TestKeyedRenewalsOfManyLeasesStayWithinTheReserve(t *testing.T) {
+	const leaseCount, period = 4000, api.DefaultTTL / 4
+	knownIssue := xfail.Mark(t)
+	owner := newTestOwner(t)
+	var renewals []*api.Request
+	for index := range leaseCount {
+		key := fmt.Append(nil, "lease/", index)
+		lease := owner.call(&api.Request{Operation: opAcquire, Key: key, Value: []byte("v")}, statusOK)
+		renewals = append(renewals, &api.Request{Operation: opRenew, Key: key, Token: lease.Token, HasValue: true, Value: []byte("v")})
+	}
+	owner.isAtQuota = true
+	initialBytes := owner.store.LiveBytes()
+	for round := range int(api.IdempotencyRetention / period) {
+		owner.advanceClock(period)
+		for _, renewal := range renewals {
+			keyed := renewal.CloneVT()
+			keyed.IdempotencyKey = fmt.Append(nil, round)
+			owner.call(keyed, statusOK)
+		}
+		if growthBytes := owner.store.LiveBytes() - initialBytes; growthBytes > minReserveBytes {
+			knownIssue.Errorf("renewals have added %d bytes above the quota, expected at most the reserve of %d", growthBytes, minReserveBytes)
+			return
+		}
+	}
 }
