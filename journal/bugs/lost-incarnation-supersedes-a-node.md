@@ -24,7 +24,11 @@ Every later incarnation then exceeds the lost ones. The doubt of a bootstrap doe
 | A fixed, larger skip for each doubt | It fails in half of the rollbacks that also lose a doubt. |
 | The node's clock as a floor of every incarnation | Every cluster pays the longer numbers. |
 
-No safety rule depends on the clock. With a wrong one, at cluster version 4, or after a rollback with the markers, the node still exits with status 1, and a supervisor restarts it.
+No safety rule depends on the clock.
+
+**Open:** with a wrong clock, at cluster version 4, or after a rollback with the markers, the node still exits with status 1, and a supervisor restarts it.
+It also can if a lost doubt is only seconds old, so that its skips are ahead of the clock. I had removed the tolerance of that exit from `random-rollbacks-with-disk-loss`, and two of its first 400 seeds showed this case.
+A faster rate would exhaust 63 bits within years.
 
 ## Cost
 
@@ -32,4 +36,4 @@ Revisions and incarnations then take 9 bytes instead of 5: 8 more in each messag
 
 ## Test
 
-`TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning`, with and without a lost doubt. `random-rollbacks-with-disk-loss` no longer tolerates the exit.
+`TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning`, with and without a lost doubt. `TestNodeKeepsRunningIfARollbackWithoutADoubtLosesItsIncarnation` is an expected failure.

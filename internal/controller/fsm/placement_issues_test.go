@@ -157,6 +157,7 @@ func TestPartitionServesIfTheLearnerAndAMemberFailAfterTheSealOfAMove(t *testing
 	c := newSinglePartitionCluster(t, 9)
 	p := c.getPartition(1)
 	learner := c.findNonMember(p)
+	c.activationDelay = time.Second
 	c.runUntilBegin(newMove(p, learner))
 	c.run(tickInterval)
 	remaining := slices.DeleteFunc(slices.Clone(p.Info.Target.Members), func(id uint32) bool { return id == learner.id })

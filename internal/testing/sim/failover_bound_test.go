@@ -91,6 +91,19 @@ func TestFailoverOnDisksWhoseWritesTakeSecondsNeedsOneEpoch(t *testing.T) {
 	})
 }
 
+func TestFailoverIsBoundedOnDisksWhoseWritesTakeSeveralSeconds(t *testing.T) {
+	issue := xfail.Mark(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		owner, first, second := s.startThreeNodes()
+		first.slowDisk(2*time.Second, time.Minute)
+		second.slowDisk(2*time.Second, time.Minute)
+		owner.kill(indefinitely)
+		if !s.isTargetServed() {
+			issue.Errorf("no service within %v, although %s and %s complete their writes", maxOutage, first.name, second.name)
+		}
+	})
+}
+
 // splitUntil splits a single partition into partitionCount, which is a power of two.
 func (s *simulation) splitUntil(partitionCount int) {
 	for count := 1; count < partitionCount; count *= 2 {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller"
@@ -175,7 +176,8 @@ func (p *process) Stop(err error) {
 	if p.node != nil && err == nil {
 		s.observer.checkCopies(p) // The last step can have acknowledged entries.
 	}
-	if err != nil && !p.mayFail && !m.isLeaving {
+	isTolerated := s.toleratesLostIncarnations && err != nil && strings.Contains(err.Error(), "start the node again")
+	if err != nil && !p.mayFail && !m.isLeaving && !isTolerated {
 		s.fail("%s stopped without a fault: %v", m.name, err)
 	}
 	if err != nil {

@@ -3,24 +3,32 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
 func TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning(t *testing.T) {
-	t.Run("no lost doubt", func(t *testing.T) { loseIncarnation(t, func(*simulation) {}) })
+	t.Run("no lost doubt", func(t *testing.T) { loseIncarnation(t, t.Errorf, false, func(*simulation) {}) })
 	t.Run("lost doubt", func(t *testing.T) {
-		loseIncarnation(t, func(s *simulation) {
+		loseIncarnation(t, t.Errorf, false, func(s *simulation) {
 			cutPowerOfAll(s.controllers, 100*time.Millisecond)
 			s.runFor(5 * time.Second)
 		})
 	})
 }
 
+func TestNodeKeepsRunningIfARollbackWithoutADoubtLosesItsIncarnation(t *testing.T) {
+	issue := xfail.Mark(t)
+	loseIncarnation(t, issue.Errorf, true, func(*simulation) {})
+}
+
 // loseIncarnation rolls back the effects of injectFault, and then a registration that only the node's peers have stored.
-func loseIncarnation(t *testing.T, injectFault func(*simulation)) {
+// It passes the exit of that node to reportExit.
+func loseIncarnation(t *testing.T, reportExit func(string, ...any), restoresMarkers bool, injectFault func(*simulation)) {
 	t.Parallel()
 	err := Run(Scenario{run: func(s *simulation) {
 		s.startCluster()
@@ -44,12 +52,14 @@ func loseIncarnation(t *testing.T, injectFault func(*simulation)) {
 		s.runFor(2 * time.Second)
 		peers := getEndpoints(filter(s.nodes, func(m *machine) bool { return m != restarted }))
 		s.cutLinks(peers, getEndpoints(s.controllers), 5*time.Second)
-		s.rollBackControllers(s.controllers, false)
+		s.rollBackControllers(s.controllers, restoresMarkers)
 		restarted.start()
 		s.runFor(5 * time.Second)
 		s.endRollbacks()
 	}}, 1, nil).Err
-	if err != nil {
+	if err != nil && strings.Contains(err.Error(), "start the node again") {
+		reportExit("%v, expected that the only process of the node keeps running", err)
+	} else if err != nil {
 		t.Error(err)
 	}
 }

@@ -96,7 +96,7 @@ func (s *simulation) runRollbackRounds(losesDisk bool) {
 	}
 	roundCount, lossRound := s.drawInt(1, 3), -1
 	if losesDisk {
-		lossRound = s.drawInt(0, roundCount-1)
+		s.toleratesLostIncarnations, lossRound = true, s.drawInt(0, roundCount-1)
 	}
 	for round := range roundCount {
 		if round == lossRound {

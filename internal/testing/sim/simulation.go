@@ -64,6 +64,8 @@ type simulation struct {
 	isUnrestricted bool
 	// isHealed ends all faults.
 	isHealed bool
+	// toleratesLostIncarnations permits the exit of a node whose peers know a later, lost incarnation. It then starts again.
+	toleratesLostIncarnations bool
 }
 
 func newSimulation(seed uint64, trace io.Writer) *simulation {
