@@ -24,6 +24,6 @@ The median, which the catch-up already had, follows an idle node's disk too late
 
 - **A failover is a chain of up to six writes:** the promise on the new owner and on the replica, and the start entry, each behind a running write. At 2 s each, that exceeds 10 s without any timeout.
   Only fewer durable steps would shorten it, and each is a safety rule.
-- **A controller leader with a slow disk must yield in the end,** because it [cannot tell a dead voter from one that only its follower reaches](bugs/needed-slow-leader-yields.md).
+- **A controller leader with a slow disk yielded in the end,** until [its followers told it whether they reach a majority](bugs/needed-slow-leader-yields.md).
 - **A repair onto a disk whose writes take over 2 s is abandoned.** That disk counts as stalled, and is reported. [Waiting for it](catch-up-credits.md#what-failed) ended 1 of 8 repairs, and each attempt holds the partition's requests.
   Every other node is tried first, so this matters only if the slow one is the last spare.

@@ -1,11 +1,14 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // Timeouts count ticks of host.TickInterval, so a member that was paused or starved does not suspect the leader.
@@ -34,8 +37,9 @@ const (
 const (
 	// diskStallTimeout is the age of a write at which a leader yields to a follower that has made more entries durable.
 	diskStallTimeout = 500 * time.Millisecond
-	// neededDiskStallTimeout replaces it if the other active voters are no majority. The follower may still reach one.
-	neededDiskStallTimeout = 4 * time.Second
+	// neededDiskStallTimeout replaces it if the other active voters are no majority. A follower may still reach one,
+	// and has had the time since reportedStallTimeout to say that it does not.
+	neededDiskStallTimeout = reportedStallTimeout + 250*time.Millisecond
 	// A snapshot is sent again after snapshotTimeout plus the time that it needs at 5 MB/s.
 	snapshotTimeout        = time.Second
 	snapshotTimeoutPerByte = 200 * time.Nanosecond
@@ -112,13 +116,26 @@ func (m *Member) isDiskStalled() bool {
 	if writeAge < diskStallTimeout {
 		return false
 	}
+	mayReachMajority := func(voter *wire.GroupMember) bool {
+		return voter.Id != m.getID() && m.peers.isActive(voter.Id) && !m.peers.find(voter.Id).needsLeader
+	}
+	return m.hearsMajorityWithout(m.getID()) ||
+		writeAge >= neededDiskStallTimeout && slices.ContainsFunc(listVoters(m.group), mayReachMajority)
+}
+
+// hearsMajorityWithout reports whether the active voters other than id are a majority.
+func (m *Member) hearsMajorityWithout(id uint64) bool {
 	voters, activeCount := listVoters(m.group), 0
 	for _, voter := range voters {
-		if voter.Id != m.getID() && m.peers.isActive(voter.Id) {
+		if voter.Id != id && m.peers.isActive(voter.Id) {
 			activeCount++
 		}
 	}
-	return activeCount >= getMajority(len(voters)) || writeAge >= neededDiskStallTimeout
+	return activeCount >= getMajority(len(voters))
+}
+
+func (m *Member) followsStalledLeader() bool {
+	return m.view.leaderID != raft.None && !m.peers.isSelf(m.view.leaderID) && m.peers.hasStalledDisk(m.view.leaderID)
 }
 
 func (m *Member) detectCommitStall() {

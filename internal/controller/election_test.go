@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -160,8 +159,25 @@ func TestSlowLeaderStaysIfEveryMajorityNeedsIt(t *testing.T) {
 }
 
 func TestLeaderWhoseWritesTakeSeveralSecondsStaysIfEveryMajorityNeedsIt(t *testing.T) {
-	issue := xfail.Mark(t)
-	if count := countElectionsInAStall(t, 1, 5*time.Second); count > 0 {
-		issue.Errorf("%d elections after a slow write, expected none", count)
-	}
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		if count := countElectionsInAStall(t, seed, 5*time.Second); count > 0 {
+			t.Errorf("%d elections after a slow write, expected none", count)
+		}
+	})
+}
+
+// The cut voter still hears the leader, so it does not campaign, and only a probe finds it.
+func TestStalledLeaderYieldsToAFollowerThatReachesAnotherVoter(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newRunningCluster(t, seed, 3)
+		leader := c.findLeader()
+		others := c.listOthers(leader)
+		c.isDropped = func(from, to *testHost, _ *wire.ConsensusMessage) bool { return from == others[0] && to == leader }
+		c.runFor(time.Second)
+		leader.diskStalledUntil = time.Hour
+		c.proposeCommand()
+		if !c.runUntil(5*time.Second, func() bool { return others[0].member.view.isLeader || others[1].member.view.isLeader }) {
+			t.Errorf("%s leads after a stall of 5 s, expected another member", leader.Name)
+		}
+	})
 }

@@ -38,6 +38,7 @@ func (m *Member) send(address string, channel host.Channel, message *wire.Consen
 		message.AppliedIndex, message.HistoryDigest = m.applied.Index, m.machine.GetHistoryDigest()
 	}
 	message.IsDiskStalled, message.Zone = m.peers.hasStalledDisk(message.From), m.config.Zone
+	message.NeedsLeader = m.followsStalledLeader() && !m.hearsMajorityWithout(m.view.leaderID)
 	m.host.Send(address, channel, &wire.Envelope{
 		ClusterId: m.GetClusterID(), GroupGeneration: m.getGroupGeneration(), ReplyAddress: m.config.Address,
 		Consensus: mustSucceed(message.MarshalVT()),
@@ -185,5 +186,8 @@ func (m *Member) handleRaftMessage(message *raftpb.Message) {
 	m.step(message)
 	if status := m.node.BasicStatus(); status.Lead == message.GetFrom() && status.GetTerm() == message.GetTerm() {
 		m.handleLeaderContact(status.Lead)
+		if message.GetType() == raftpb.MsgHeartbeat && m.followsStalledLeader() {
+			m.probeSilentVoters()
+		}
 	}
 }

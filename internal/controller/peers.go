@@ -32,7 +32,9 @@ type peerState struct {
 	// maxVersion is the highest cluster version that the member supported in its last message.
 	maxVersion    ids.ClusterVersion
 	isDiskStalled bool
-	zone          string
+	// needsLeader is as in its last wire.ConsensusMessage.
+	needsLeader bool
+	zone        string
 }
 
 // peerTable records the other members' messages, and tells from them which members work.
@@ -59,7 +61,7 @@ func (t *peerTable) recordMessage(address string, message *wire.ConsensusMessage
 	}
 	peer.address, peer.heardAt, peer.knownCommit = address, t.clock.Now(), message.Committed
 	peer.maxVersion, peer.lostIDs = ids.ClusterVersion(message.MaxClusterVersion), message.LostIds
-	peer.isDiskStalled = message.IsDiskStalled
+	peer.isDiskStalled, peer.needsLeader = message.IsDiskStalled, message.NeedsLeader
 	if peer.zone != message.Zone {
 		peer.zone = strings.Clone(message.Zone)
 	}

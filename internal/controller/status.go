@@ -16,7 +16,7 @@ import (
 
 const lostMemberRemedy = "; if a member is gone for good, run `epochkv controller remove ID --lost`"
 
-// reportedStallTimeout is the age of a write from which a member is neither ready nor healthy. It affects no election.
+// reportedStallTimeout is the age of a write from which a member is neither ready nor healthy. Its followers then probe the other voters.
 const reportedStallTimeout = 4 * time.Second
 
 // idleWriteInterval is the time without an entry after which the leader proposes one.

@@ -407,7 +407,9 @@ type ConsensusMessage struct {
 	Zone string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	// proven_doubt is that of the sender's ControllerState. It accompanies a vote, the answer to a heartbeat,
 	// and the appends and heartbeats of a leader that serves.
-	ProvenDoubt   *uint64 `protobuf:"varint,13,opt,name=proven_doubt,json=provenDoubt,proto3,oneof" json:"proven_doubt,omitempty"`
+	ProvenDoubt *uint64 `protobuf:"varint,13,opt,name=proven_doubt,json=provenDoubt,proto3,oneof" json:"proven_doubt,omitempty"`
+	// needs_leader is set by a follower of a leader with is_disk_stalled, if it hears no majority without that leader.
+	NeedsLeader   bool `protobuf:"varint,14,opt,name=needs_leader,json=needsLeader,proto3" json:"needs_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *ConsensusMessage) GetProvenDoubt() uint64 {
 		return *x.ProvenDoubt
 	}
 	return 0
+}
+
+func (x *ConsensusMessage) GetNeedsLeader() bool {
+	if x != nil {
+		return x.NeedsLeader
+	}
+	return false
 }
 
 // MemberGeneration counts the starts of a member that no marker vouched for.
@@ -1280,7 +1289,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"Membership\x12/\n" +
 	"\agenesis\x18\x01 \x01(\v2\x15.epochkv.wire.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xaf\x04\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xd2\x04\n" +
 	"\x10ConsensusMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
@@ -1296,7 +1305,8 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x12%\n" +
 	"\x0ehistory_digest\x18\f \x01(\x06R\rhistoryDigest\x12\x13\n" +
 	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12&\n" +
-	"\fproven_doubt\x18\r \x01(\x04H\x00R\vprovenDoubt\x88\x01\x01B\x0f\n" +
+	"\fproven_doubt\x18\r \x01(\x04H\x00R\vprovenDoubt\x88\x01\x01\x12!\n" +
+	"\fneeds_leader\x18\x0e \x01(\bR\vneedsLeaderB\x0f\n" +
 	"\r_proven_doubtJ\x04\b\t\x10\n" +
 	"\"B\n" +
 	"\x10MemberGeneration\x12\x0e\n" +

@@ -142,6 +142,7 @@ func (m *ConsensusMessage) CloneVT() *ConsensusMessage {
 	r.AppliedIndex = m.AppliedIndex
 	r.HistoryDigest = m.HistoryDigest
 	r.Zone = m.Zone
+	r.NeedsLeader = m.NeedsLeader
 	if rhs := m.Raft; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -602,6 +603,9 @@ func (this *ConsensusMessage) EqualVT(that *ConsensusMessage) bool {
 		return false
 	}
 	if p, q := this.ProvenDoubt, that.ProvenDoubt; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.NeedsLeader != that.NeedsLeader {
 		return false
 	}
 	if this.Zone != that.Zone {
@@ -1280,6 +1284,16 @@ func (m *ConsensusMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.NeedsLeader {
+		i--
+		if m.NeedsLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.ProvenDoubt != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ProvenDoubt))
@@ -2223,6 +2237,9 @@ func (m *ConsensusMessage) SizeVT() (n int) {
 	}
 	if m.ProvenDoubt != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ProvenDoubt))
+	}
+	if m.NeedsLeader {
+		n += 2
 	}
 	l = len(m.Zone)
 	if l > 0 {
@@ -3617,6 +3634,26 @@ func (m *ConsensusMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ProvenDoubt = &v
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsLeader = bool(v != 0)
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
@@ -6449,6 +6486,26 @@ func (m *ConsensusMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ProvenDoubt = &v
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsLeader = bool(v != 0)
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)

@@ -16,14 +16,16 @@ The leader yielded after 500 ms, and the election waited for the same disk.
 
 If the other active voters are no majority, it yields only after 4 s. The longest wait is then 10.3 s, about five such writes, and no lease ends.
 
+A leader cannot tell a dead voter from one that only its follower reaches, so at first it always yielded in the end. Now a follower of a leader that reports a stall probes the other voters, and says if it hears no majority.
+The leader then stays. A follower of 0.4.0 says nothing, so the leader yields to it as before.
+
 ## Test
 
-`TestSlowLeaderStaysIfEveryMajorityNeedsIt`. `TestLeaderWhoseWritesTakeSeveralSecondsStaysIfEveryMajorityNeedsIt` is an expected failure:
-a leader cannot tell a dead voter from one that only its follower reaches, so it must yield in the end.
+`TestSlowLeaderStaysIfEveryMajorityNeedsIt`. `TestLeaderWhoseWritesTakeSeveralSecondsStaysIfEveryMajorityNeedsIt` and `TestStalledLeaderYieldsToAFollowerThatReachesAnotherVoter` cover longer stalls.
 
 ## Cost
 
-A stalled leader that is also cut from a voter yields 3.5 s later. Writes of over 2 s still cause the election.
+A stalled leader that is also cut from a voter yields 3.75 s later.
 
 ## What failed
 
