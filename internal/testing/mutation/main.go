@@ -66,6 +66,9 @@ func (r *runner) run(pattern string) error {
 		return fmt.Errorf("find the module's directory: %w", err)
 	}
 	r.rootDirectory = strings.TrimSpace(string(rootDirectory))
+	if err := checkSubstitutions(r.rootDirectory, listMutants()); err != nil {
+		return err
+	}
 	if r.outputDirectory, err = os.MkdirTemp("", "mutation-"); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -46,6 +47,17 @@ func applySubstitutions(rootDirectory string, substitutions []substitution) (map
 		}
 	}
 	return changedFiles, nil
+}
+
+// checkSubstitutions returns an error for each of mutants that does not match the source. It builds nothing.
+func checkSubstitutions(rootDirectory string, mutants []mutant) error {
+	var failures []error
+	for _, m := range mutants {
+		if _, err := applySubstitutions(rootDirectory, m.substitutions); err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", m.name, err))
+		}
+	}
+	return errors.Join(failures...)
 }
 
 // writeOverlay writes changedFiles to outputDirectory, and returns the path of a file for the go command's -overlay flag.

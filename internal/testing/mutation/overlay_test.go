@@ -5,18 +5,15 @@ import (
 	"testing"
 )
 
-// This finds at once what the command would find after its builds.
 func TestEverySubstitutionMatchesTheSource(t *testing.T) {
-	for _, m := range listMutants() {
-		if _, err := applySubstitutions("../../..", m.substitutions); err != nil {
-			t.Errorf("%s: %v", m.name, err)
-		}
+	if err := checkSubstitutions("../../..", listMutants()); err != nil {
+		t.Error(err)
 	}
 }
 
 func TestAbsentOrAmbiguousFragmentIsRejected(t *testing.T) {
 	for _, fragment := range []string{"no such text", "package replication"} {
-		_, err := applySubstitutions("../../..", []substitution{{"replication", fragment, ""}})
+		err := checkSubstitutions("../../..", []mutant{{substitutions: []substitution{{"replication", fragment, ""}}}})
 		if err == nil || !strings.Contains(err.Error(), "expected once") {
 			t.Errorf("fragment %q: error %v, expected a wrong match count", fragment, err)
 		}
