@@ -65,9 +65,8 @@ func (h *clientPaths) handlePacket(sender *machine, packet []byte) {
 	isAccept := false
 	for whole := range frame.Split(frames) {
 		response := c.simulation.decodeResponse(sender, whole[frame.HeaderBytes:])
-		if isAccept { // The response is a recent version, whose epoch no replica has confirmed.
-			c.simulation.counters.add("datagram.omitted_probes", 1)
-			delete(c.lowestEpochs, response.CallId)
+		if isAccept {
+			h.exemptSeenVersionProbe(response)
 		}
 		switch p.ObserveResponse(response, c.getPathTime()); {
 		case !p.HasSession():
@@ -82,6 +81,17 @@ func (h *clientPaths) handlePacket(sender *machine, packet []byte) {
 			c.session.HandleResponse(p.Address, response)
 		}
 	}
+}
+
+// exemptSeenVersionProbe takes a response from an accept, whose epoch no replica has confirmed. It may answer only the client's
+// own probe for a seen version, and never a call of the application.
+func (h *clientPaths) exemptSeenVersionProbe(response *api.Response) {
+	c := h.owner
+	call := c.session.FindCall(response.CallId)
+	c.simulation.require(call.IsSeenVersionProbe() && call.Request.Operation == api.Operation_OPERATION_PROBE,
+		"an accept gives %s the response %v, expected only answers to its probes for a seen version", c.name, response)
+	c.simulation.counters.add("datagram.omitted_probes", 1)
+	delete(c.lowestEpochs, response.CallId)
 }
 
 func (h *clientPaths) Resolve(p *datagram.Path) []netip.AddrPort {

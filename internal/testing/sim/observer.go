@@ -34,9 +34,11 @@ type observer struct {
 
 	// predecessors holds the epoch that was active when each epoch began.
 	predecessors map[partitionKey]*wire.EpochInfo
-	servers      map[partitionKey]*process
-	stateHashes  map[partitionKey]uint64
-	isActivated  map[partitionKey]bool
+	// publishedEpochs holds each content of an epoch. Only a rollback of the controller gives one number several owners.
+	publishedEpochs map[partitionKey][]*wire.EpochInfo
+	servers         map[partitionKey]*process
+	stateHashes     map[partitionKey]uint64
+	isActivated     map[partitionKey]bool
 	// registrations maps an incarnation of a node to the nonce for which it was issued.
 	registrations map[[2]uint64]uint64
 	peers         map[*machine]*peerRecord
@@ -47,8 +49,8 @@ func newObserver(s *simulation) *observer {
 	return &observer{
 		simulation: s, nodes: map[uint32]*machine{}, activeEpochs: map[routing.Partition]uint64{},
 		peers: map[*machine]*peerRecord{}, servedEpochs: map[routing.Partition]uint64{}, predecessors: map[partitionKey]*wire.EpochInfo{},
-		isActivated: map[partitionKey]bool{},
-		servers:     map[partitionKey]*process{}, stateHashes: map[partitionKey]uint64{}, registrations: map[[2]uint64]uint64{},
+		isActivated: map[partitionKey]bool{}, publishedEpochs: map[partitionKey][]*wire.EpochInfo{},
+		servers: map[partitionKey]*process{}, stateHashes: map[partitionKey]uint64{}, registrations: map[[2]uint64]uint64{},
 	}
 }
 
@@ -82,7 +84,7 @@ func (o *observer) observeMessage(from, to *machine, envelope *wire.Envelope) {
 			}
 		}
 	}
-	if envelope.Peer != nil && o.checksAgainstMap() {
+	if envelope.Peer != nil && !o.skipsInvariants {
 		o.checkPeerMessage(from, envelope.Peer)
 	}
 	notify(epochtrace.ListMessageSteps(envelope))
@@ -103,6 +105,9 @@ func (o *observer) observePartition(info *wire.PartitionInfo) epochtrace.Revisio
 	s, id := o.simulation, routing.Partition(info.Partition)
 	revision, err := o.tracker.Observe(info)
 	s.require(err == nil, "%v", err)
+	if revision.Info != nil {
+		o.notePublishedEpochs(revision.Info)
+	}
 	if o.tracker.IsRolledBack {
 		return o.followPartition(info)
 	}
@@ -114,7 +119,6 @@ func (o *observer) observePartition(info *wire.PartitionInfo) epochtrace.Revisio
 	if info.Target != nil {
 		o.predecessors[partitionKey{id, info.Target.Number}] = info.Active
 	}
-	o.isActivated[partitionKey{id, info.Active.GetNumber()}] = true
 	raiseInLineage(o.activeEpochs, id, info.Active.GetNumber())
 	if revision.IsLatest && !o.skipsInvariants {
 		o.checkNewMembers(revision.Previous, info)
@@ -151,6 +155,7 @@ func (o *observer) checkCopies(p *process) {
 		}
 		if view.IsServing && o.tracker.IsRolledBack {
 			o.checkSoleServer(p, view)
+			o.checkServiceAfterRollback(p.machine, view)
 		} else if view.IsServing {
 			epoch := o.tracker.FindEpoch(view.Partition, uint64(view.Promised))
 			o.checkServer(p, view, epoch)
@@ -160,7 +165,7 @@ func (o *observer) checkCopies(p *process) {
 			}
 		}
 	}
-	if o.checksAgainstMap() && len(o.views) < len(p.checkedViews) {
+	if !o.skipsInvariants && len(o.views) < len(p.checkedViews) {
 		o.checkDeletions(p)
 	}
 	o.views, p.checkedViews = p.checkedViews, o.views

@@ -14,7 +14,7 @@ func (o *observer) forgetStoredCopies(m *machine) { clear(o.getPeerRecord(m).sto
 // checkRecoveredCopies checks that a new process has loaded every copy that was once current on its disk,
 // unless the controller can have ordered its deletion. Crashes, power losses and failed writes excuse nothing.
 func (o *observer) checkRecoveredCopies(p *process) {
-	if p.node == nil || !o.checksAgainstMap() {
+	if p.node == nil || o.skipsInvariants {
 		return
 	}
 	epochs := o.getPeerRecord(p.machine).storedEpochs

@@ -76,8 +76,11 @@ func (o *observer) checkPeerMessage(from *machine, message *wire.PeerMessage) {
 
 // checkOwnership checks that only the incarnation for which an epoch was begun acts as its owner.
 func (o *observer) checkOwnership(from *machine, message *wire.PeerMessage, id, epoch uint64) {
+	isOwner := func(info *wire.EpochInfo) bool {
+		return info.GetOwner() == message.From && info.GetOwnerIncarnation() == message.FromIncarnation
+	}
 	info := o.tracker.FindEpoch(routing.Partition(id), epoch)
-	if info.GetOwner() != message.From || info.GetOwnerIncarnation() != message.FromIncarnation {
+	if !isOwner(info) && (!o.isRolledBack() || !o.hasPublishedEpoch(routing.Partition(id), epoch, isOwner)) {
 		o.simulation.fail("incarnation %d of %s leads epoch %d of partition %d, which is %v", message.FromIncarnation, from.name, epoch, id, info)
 	}
 }
@@ -114,11 +117,16 @@ func (o *observer) getAcknowledgedIndex(member uint32, id routing.Partition, epo
 	return index
 }
 
+// isAcknowledged reports whether a current replica of epoch has acknowledged the applied index of view.
+func (o *observer) isAcknowledged(view node.CopyView, epoch *wire.EpochInfo) bool {
+	return slices.ContainsFunc(epoch.Members, func(member uint32) bool {
+		return o.getAcknowledgedIndex(member, view.Partition, epoch.Number) >= uint64(view.AppliedIndex)
+	})
+}
+
 // checkCommit checks that a current replica has acknowledged all that a serving owner has applied.
 func (o *observer) checkCommit(owner *machine, view node.CopyView, epoch *wire.EpochInfo) {
-	if !slices.ContainsFunc(epoch.Members, func(member uint32) bool {
-		return o.getAcknowledgedIndex(member, view.Partition, epoch.Number) >= uint64(view.AppliedIndex)
-	}) {
+	if !o.isAcknowledged(view, epoch) {
 		o.simulation.fail("%s has committed %+v, which no current replica has acknowledged", owner.name, view)
 	}
 	o.checkExclusion(owner, view, epoch)

@@ -29,7 +29,7 @@ func (o *observer) checkReadIndexItems(from *machine, message *wire.PeerMessage)
 		}
 		o.checkOwnership(from, message, uint64(id), epoch)
 		info, _ := o.partitions.Get(id)
-		isExcluded := info.GetActive().GetNumber() == epoch && info.Exclusion.GetIsConfirmed() && info.Exclusion.Member == message.To
+		isExcluded := !o.isRolledBack() && info.GetActive().GetNumber() == epoch && info.Exclusion.GetIsConfirmed() && info.Exclusion.Member == message.To
 		isMember := slices.Contains(o.tracker.FindEpoch(id, epoch).Members, message.To)
 		o.simulation.require(o.isActivated[partitionKey{id, epoch}] && isMember && !isExcluded,
 			"%s grants node %d the read index %v, but they are no quorum of %v", from.name, message.To, grant, info)

@@ -1,15 +1,16 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/epochkv/epochkv/internal/harness/epochtrace"
 	"github.com/epochkv/epochkv/internal/node"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// checksAgainstMap is false once the controller has lost commands, since its messages then contradict each other.
-func (o *observer) checksAgainstMap() bool { return !o.skipsInvariants && !o.isRolledBack() }
-
+// isRolledBack is true once the controller has lost commands. Its records then contradict each other, so the checks
+// of exclusions, provisional commits and activations, which need the latest record, end.
 func (o *observer) isRolledBack() bool { return o.tracker != nil && o.tracker.IsRolledBack }
 
 // noteRollback gives the observer its own table, because that of the tracker keeps lost records.
@@ -43,6 +44,34 @@ func (o *observer) checkSoleServer(p *process, view node.CopyView) {
 		if other := o.servers[partitionKey{id, uint64(view.Promised)}]; other != nil && other != p {
 			o.simulation.fail("%s serves epoch %d of partition %d, which %s has served", p.machine.name, view.Promised, id, other.machine.name)
 		}
+	}
+}
+
+func (o *observer) notePublishedEpochs(info *wire.PartitionInfo) {
+	id := routing.Partition(info.Partition)
+	o.isActivated[partitionKey{id, info.Active.GetNumber()}] = true
+	for _, epoch := range []*wire.EpochInfo{info.Active, info.Target} {
+		if key := (partitionKey{id, epoch.GetNumber()}); epoch != nil && !slices.ContainsFunc(o.publishedEpochs[key], epoch.EqualVT) {
+			o.publishedEpochs[key] = append(o.publishedEpochs[key], epoch)
+		}
+	}
+}
+
+// hasPublishedEpoch reports whether isSelected accepts a content of the epoch with number, of id or of an ancestor.
+func (o *observer) hasPublishedEpoch(id routing.Partition, number uint64, isSelected func(*wire.EpochInfo) bool) bool {
+	return id > 0 && (slices.ContainsFunc(o.publishedEpochs[partitionKey{id, number}], isSelected) || o.hasPublishedEpoch(id.Parent(), number, isSelected))
+}
+
+// checkServiceAfterRollback is checkServer and checkCommit for an epoch that can have several contents.
+func (o *observer) checkServiceAfterRollback(owner *machine, view node.CopyView) {
+	number := uint64(view.Promised)
+	if !view.IsProvisional && !o.isActivated[partitionKey{view.Partition, number}] {
+		o.simulation.fail("%s serves %+v, whose epoch was never activated", owner.name, view)
+	}
+	if !o.hasPublishedEpoch(view.Partition, number, func(epoch *wire.EpochInfo) bool {
+		return o.nodes[epoch.Owner] == owner && o.isAcknowledged(view, epoch)
+	}) {
+		o.simulation.fail("%s has committed %+v, which no current replica of an epoch with that owner has acknowledged", owner.name, view)
 	}
 }
 

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
 	"testing"
 	"time"
@@ -24,6 +25,19 @@ func (s *simulation) isServingBacklog() bool {
 	return len(answered) >= maxBacklogCount && answered[len(answered)-1].Return >= s.now-time.Second
 }
 
+// finishAfterBacklog makes the final checks of a run that late service has ended, so that the known issue excuses none of them.
+func (s *simulation) finishAfterBacklog() (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("at %v: %v", s.now, cause)
+		}
+	}()
+	s.isLoadStopped = true
+	s.waitUntil(settleTimeout, "the end of the backlog", func() bool { return s.activeCallCount == 0 })
+	s.finish()
+	return nil
+}
+
 func TestServiceResumesAfterRandomFaultsUnderUnrestrictedLoad(t *testing.T) {
 	t.Parallel()
 	issue := xfail.MarkIntermittent(t)
@@ -37,6 +51,9 @@ func TestServiceResumesAfterRandomFaultsUnderUnrestrictedLoad(t *testing.T) {
 		case err == nil:
 		case lateServicePattern.MatchString(err.Error()) && finished.config.nodeTuning.AppendBytes <= 128 && finished.isServingBacklog():
 			issue.Errorf("seed %d failed %v", seed, err)
+			if err := finished.finishAfterBacklog(); err != nil {
+				t.Errorf("seed %d failed after its backlog %v", seed, err)
+			}
 		default:
 			t.Errorf("seed %d failed %v", seed, err)
 		}
