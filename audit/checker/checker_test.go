@@ -228,6 +228,9 @@ var alterations = []struct {
 	{"failed acquisition is granted", "token-identity", func(f *fixture) { f.named["contend"].Request.Holder = "h3" }},
 	{"released lease returns", "ended-lease", replaceResult("get released", newLease("h3", 23))},
 	{"revoked lease is renewed", "ended-lease", replaceResult("renew revoked", newSuccess("", 72))},
+	{"revoked holder overlaps with the next", "lease-overlap", func(f *fixture) {
+		f.add("acquire after revocation", 5, trace.Request{Kind: trace.Acquire, Key: revokedKey, Holder: "h8", TTL: time.Minute}, newLease("h8", 72))
+	}},
 	{"rejected revocation applies", "early-expiry", replaceResult("revoke", trace.Result{Outcome: trace.Rejected})},
 	{"renewal is lost", "lease-version", replaceResult("get lease", newLease("h1", 20))},
 	{"lease does not expire", "late-expiry", replaceResult("get abandoned", newLease("h4", 30))},

@@ -20,8 +20,10 @@ type grant struct {
 	first *trace.Operation
 	// claim is the operation that lets the holder rely on the lease for longest.
 	claim *trace.Operation
-	// releaseCall is when the holder gave up its claim, or a revocation was sent.
+	// releaseCall is when the holder gave up its claim.
 	releaseCall trace.Time
+	// revocationCall is when a revocation was sent. It may end the token, but not the hold.
+	revocationCall trace.Time
 	// end is the first operation to return that showed the token as ended.
 	end *trace.Operation
 }
@@ -103,7 +105,7 @@ func collectGrants(operations []*trace.Operation, tokens maximumIndex) map[uint6
 	for _, operation := range operations {
 		if token := getCurrentToken(operation); token != 0 {
 			if grants[token] == nil {
-				grants[token] = &grant{releaseCall: math.MaxInt64}
+				grants[token] = &grant{releaseCall: math.MaxInt64, revocationCall: math.MaxInt64}
 			}
 			grants[token].first = selectEarlier(grants[token].first, operation)
 		}
@@ -117,8 +119,10 @@ func collectGrants(operations []*trace.Operation, tokens maximumIndex) map[uint6
 			continue
 		}
 		mayHaveApplied := operation.Result.Outcome == trace.OK || operation.Result.Outcome == trace.Unknown
-		if operation.Request.Kind == trace.Release || operation.Request.Kind == trace.Revoke && mayHaveApplied {
+		if operation.Request.Kind == trace.Release {
 			named.releaseCall = min(named.releaseCall, operation.Call)
+		} else if operation.Request.Kind == trace.Revoke && mayHaveApplied {
+			named.revocationCall = min(named.revocationCall, operation.Call)
 		}
 		if validity := operation.Result.Validity; validity > 0 && (named.claim == nil || operation.Call+validity > named.claim.Call+named.claim.Result.Validity) {
 			named.claim = operation
@@ -127,13 +131,13 @@ func collectGrants(operations []*trace.Operation, tokens maximumIndex) map[uint6
 	return grants
 }
 
-// checkHold requires that nobody saw a later token, or the end of this one, while its holder could rely on it.
+// checkHold requires that nobody saw a later token while the holder could rely on this one, nor its end unless it was revoked.
 func (c *checker) checkHold(token uint64, held *grant, tokens maximumIndex) {
 	holdEnd := held.getHoldEnd()
 	if later := tokens.findBefore(holdEnd); later != nil && getCurrentToken(later) > token {
 		c.addViolation("lease-overlap", fmt.Sprintf("token %d was held until %v", token, holdEnd), held.claim, later)
 	}
-	if held.end != nil && held.end.Return < holdEnd {
+	if held.end != nil && held.end.Return < min(holdEnd, held.revocationCall) {
 		c.addViolation("early-expiry", fmt.Sprintf("token %d was held until %v", token, holdEnd), held.claim, held.end)
 	}
 }
@@ -147,7 +151,7 @@ func (c *checker) checkRepeatedClaims(attempts []*trace.Operation, grants map[ui
 		if !isKeyedLeaseCall(attempt) || attempt.Result.Outcome != trace.OK || held == nil {
 			continue
 		}
-		claimEnd := max(attempt.Call, min(attempt.Call+attempt.Result.Validity, held.releaseCall))
+		claimEnd := max(attempt.Call, min(attempt.Call+attempt.Result.Validity, held.releaseCall, held.revocationCall))
 		proof := held.end
 		if later := tokens.findBefore(claimEnd); later != nil && getCurrentToken(later) > token {
 			proof = later

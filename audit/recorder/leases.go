@@ -121,6 +121,8 @@ func (r *recorder) revokeLeases() {
 		}
 		r.execute(r.pickStore(), &trace.Request{Kind: trace.Renew, Key: key, Token: token, TTL: api.DefaultTTL})
 		r.execute(r.pickStore(), r.buildFencedWrite(key, token))
+		// The former holder still relies on its lease, so the key must not be free.
+		r.execute(r.pickStore(), &trace.Request{Kind: trace.Acquire, Key: key, Holder: r.newLabel(), TTL: api.DefaultTTL})
 		// The release acknowledges the revocation, and so frees the key.
 		if r.executeWrite(r.pickStore(), &trace.Request{Kind: trace.Release, Key: key, Token: token}).Outcome != trace.LeaseLost {
 			return
