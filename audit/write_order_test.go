@@ -19,7 +19,7 @@ import (
 
 var (
 	writeOrderDuration = flag.Duration("write-order", 0, "run TestWritesKeepTheirOrderThroughFaults for this long")
-	writeOrderCallers  = flag.String("write-order-callers", "http,grpc,go,command", "its callers; python needs the variable PYTHON")
+	writeOrderCallers  = flag.String("write-order-callers", "http,grpc,go,command", "its callers; python needs the variables PYTHON and PYTHONPATH")
 	writeOrderUsesTLS  = flag.Bool("write-order-tls", false, "its cluster uses TLS")
 )
 
@@ -109,7 +109,15 @@ func TestWritesKeepTheirOrderThroughFaults(t *testing.T) {
 			c.disturbCluster(t, nodes)
 		}
 	})
-	requireOrderedWrites(t, c.recordWrites(t, strings.Split(*writeOrderCallers, ","), *writeOrderDuration))
+	callerNames := strings.Split(*writeOrderCallers, ",")
+	summaries := c.recordWrites(t, callerNames, *writeOrderDuration)
+	requireOrderedWrites(t, summaries)
+	for _, name := range callerNames {
+		// A caller that cannot start would pass otherwise.
+		if summary := summaries[name]; summary == nil || summary.OvertakenCount == 0 {
+			t.Errorf("%s has the summary %+v, expected an episode with an overtaken write", name, summary)
+		}
+	}
 }
 
 func TestCommandRemovesAPrefixWithTheRightToWriteIt(t *testing.T) {
