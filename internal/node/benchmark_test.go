@@ -51,8 +51,9 @@ type directCluster struct {
 func (h *directHost) Now() time.Duration { return h.cluster.now }
 func (h *directHost) Stop(err error)     { h.cluster.b.Fatal(err) }
 
-func (h *directHost) Send(address string, _ host.Channel, message host.Message) {
-	if index, err := strconv.Atoi(address); err == nil {
+func (h *directHost) Send(address string, channel host.Channel, message host.Message) {
+	// A heartbeat is no envelope.
+	if index, err := strconv.Atoi(address); err == nil && channel != host.ChannelHeartbeat {
 		frame.AppendMessage(h.cluster.hosts[index].inbox.Extend(frame.HeaderBytes + message.SizeVT())[:0], message)
 	}
 }

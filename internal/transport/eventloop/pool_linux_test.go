@@ -21,7 +21,8 @@ func TestActiveThreadsFollowTheLoad(t *testing.T) {
 	const loopCount = 4
 	pace := &Pace{MaxInterval: time.Millisecond}
 	pace.interval.Store(int64(pace.MaxInterval))
-	keepPace(t, pace)
+	// After an expiry of the pace, the threads would wait for input, of which this test has none.
+	pace.expiresAt.Store(int64(readClock() + time.Hour))
 	var isBusy atomic.Bool
 	shares := make(chan Share, 1)
 	divided, common, err := NewPollerPool(PollerConfig{LoopCount: loopCount, Pace: pace, RunWork: func(share Share) bool {
