@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -82,6 +83,22 @@ func TestExplicitRenewalProbesForASeenVersionThatSuitsResolve(t *testing.T) {
 			expectEqual(t, "PROBE count after "+age.String(), len(h.GetSent(api.Operation_OPERATION_PROBE)), expectedCount)
 		}
 	}
+}
+
+// With the seen version of its start, its retries would become unknown long before its deadline.
+func TestExplicitRenewalProbesAfterALongWaitForItsOwner(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.Silent = map[string]bool{"a": true, "b": true, "c": true}
+	h.start(newGet("k"), time.Second)
+	h.Advance(2 * time.Second)
+	renewal := h.start(newRenewal("k"), time.Minute)
+	h.Advance(api.OutcomeRetention)
+	h.Sent = nil
+	clear(h.Silent)
+	expectError(t, h.wait(renewal).Err, nil)
+	hasProbed := slices.ContainsFunc(h.GetSent(api.Operation_OPERATION_PROBE), func(probe attempt) bool { return probe.TimeoutMs != 0 })
+	expectEqual(t, "any probe for a seen version, which has a timeout", hasProbed, true)
 }
 
 func TestAutomaticRenewalAfterAnOutageNeedsNoProbe(t *testing.T) {

@@ -110,10 +110,11 @@ func TestListsCountTheirRecords(t *testing.T) {
 }
 
 func TestConcurrentListsOfManyPartitionsSucceed(t *testing.T) {
+	partitionCount := 512
 	if testing.Short() {
-		t.Skip("under the race detector, the earlier lists can take longer than the 5 s for which a list waits")
+		partitionCount = 32 // Under the race detector, more can take longer than the 5 s for which a list waits.
 	}
-	cluster := epochkvtest.StartWithOptions(t, epochkvtest.Options{PartitionCount: 512})
+	cluster := epochkvtest.StartWithOptions(t, epochkvtest.Options{PartitionCount: partitionCount})
 	e := newEndpoint(t, cluster.GetHTTPAddress("n1"))
 	e.expect(200, "", "PUT", "/v1/kv/k/a", strings.Repeat("v", 100), "Epochkv-Unordered", "true")
 	var lists errgroup.Group

@@ -14,6 +14,7 @@ import (
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // formatEvents returns the events of log in (after, through] whose keys are in hashes.
@@ -38,10 +39,20 @@ func (o *testOwner) writeEachEventType(random *rand.Rand) {
 }
 
 func TestSnapshotHasEveryEventThatItsSourceKeeps(t *testing.T) {
+	checkSnapshotEvents(t, (*testOwner).disableRetention, t.Fatalf)
+}
+
+// A snapshot omits the recent events that its source retains beyond the limit.
+func TestSnapshotHasTheEventsThatItsSourceRetainsBeyondItsLimit(t *testing.T) {
+	checkSnapshotEvents(t, func(*testOwner) {}, xfail.Mark(t).Errorf)
+}
+
+// checkSnapshotEvents passes a loaded history that starts after its source's to reportShortHistory. Any gap fails t.
+func checkSnapshotEvents(t *testing.T, configure func(*testOwner), reportShortHistory func(format string, arguments ...any)) {
 	for seed := range uint64(200) {
 		random, owner := rand.New(rand.NewPCG(seed, 0)), newTestOwner(t)
 		owner.store.SetHistoryLimit([]int{20 << 10, 100 << 10, 8 << 20}[random.IntN(3)])
-		owner.disableRetention() // A snapshot omits the events beyond the limit.
+		configure(owner)
 		for range random.IntN(100) {
 			owner.writeEachEventType(random)
 		}
@@ -62,7 +73,7 @@ func TestSnapshotHasEveryEventThatItsSourceKeeps(t *testing.T) {
 		owner.applyThrough(reference, loaded.AppliedIndex())
 		for index, log := range loaded.history.getLogs() {
 			if sourceFloor := owner.store.history.getLogs()[index].floor; log.floor > sourceFloor {
-				t.Fatalf("seed %d, log %d: floor %d, expected at most the source's %d", seed, index, log.floor, sourceFloor)
+				reportShortHistory("seed %d, log %d: floor %d, expected at most the source's %d", seed, index, log.floor, sourceFloor)
 			}
 			actual := formatEvents(log, log.floor, math.MaxUint64, allHashes)
 			if expected := formatEvents(reference.history.getLogs()[index], log.floor, loaded.version, hashes); !slices.Equal(actual, expected) {

@@ -67,7 +67,13 @@ func TestAcceptedLossRevokesASessionWhosePartitionIsBrieflyUnavailable(t *testin
 	waitUntil(t, "two partitions were lost", func() bool { return c.locate(job.key).IsLost && c.locate(keys[2].key).IsLost })
 	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(job.partition), "--lease-delay=150m")
 	skipping := []string{"session", "revoke-all", "--skip-partitions", fmt.Sprint(keys[2].partition)}
-	expectFailure(t, 1, "epochkv: ", "", append(skipping, "--timeout=1s", c.getEndpointsFlag())...)
+	waitUntil(t, "the failure named the unavailable partition", func() bool { // On a busy machine, an earlier step can time out.
+		output, status := runCommand(t, "", append(skipping, "--timeout=1s", c.getEndpointsFlag())...)
+		if status != 1 {
+			t.Fatalf("session revoke-all: status %d and output %q, expected 1", status, output)
+		}
+		return strings.Contains(output, fmt.Sprint("partition ", host.partition))
+	})
 	c.expectDelayedAcquisition(job.key, "session revoke-all")
 	waitUntil(t, "the status had the suspension", func() bool {
 		output, _ := runCommand(t, "", "status", "--output=json", c.getEndpointsFlag())
