@@ -65,11 +65,15 @@ func (f *fleet) checkJobs() {
 	check, err := history.CheckFiles(f.ctx, historyPaths, history.Options{}, &history.Progress{})
 	f.requireNoError(err)
 	f.addCheck(&check, f.listIntervals())
+	f.expectCompleteFinalRead(&check)
 	if f.peak == nil {
 		f.checkOverloadLimits(peakBytes)
-		return
 	}
-	f.expectUnlessKnown(symptomSlowService, check.FinalReadKeyCount == check.WrittenKeyCount,
+}
+
+// expectCompleteFinalRead has no exception for a known issue, because the durability of a key without a final read is unchecked.
+func (r *run) expectCompleteFinalRead(check *history.Report) {
+	r.expect(check.FinalReadKeyCount == check.WrittenKeyCount,
 		"the final read covered %d of %d keys", check.FinalReadKeyCount, check.WrittenKeyCount)
 }
 

@@ -21,6 +21,7 @@ func TestOnlyTheSymptomsOfAKnownIssueAreExpected(t *testing.T) {
 		"no symptom":      {expecting, func(r *run) { r.expectUnlessKnown(symptomSlowService, true, "") }, "XPASS"},
 		"another symptom": {expecting, func(r *run) { r.expectUnlessKnown(symptomLeaseLoss, false, "lost lease") }, "FAIL"},
 		"wrong answer":    {expecting, func(r *run) { failCall(r); r.addCheck(&history.Report{ViolationCount: 1}, nil) }, "FAIL"},
+		"unread key":      {expecting, func(r *run) { r.expectCompleteFinalRead(&history.Report{WrittenKeyCount: 1}) }, "FAIL"},
 		"other form":      {Options{ExpectsKnownIssues: true}, failCall, "FAIL"},
 		"default options": {Options{IsShort: true}, failCall, "FAIL"},
 	} {

@@ -26,6 +26,8 @@ const (
 	// A closed loop saturates the cluster, so it repeats a call that its client has shed, up to maxRepeatCount times.
 	maxRepeatCount = 100
 	repeatDelay    = 100 * time.Millisecond
+	// maxFinalReadRepeatCount bounds the repetitions of a final read after any other failure, such as a timeout in the load's backlog.
+	maxFinalReadRepeatCount = 2
 )
 
 // StoreRecords stores the background records of config.Shard, and acquires no lease.
@@ -177,9 +179,13 @@ func (results closedLoop) handleEnd(c *call, _ time.Duration, err, wrongAnswer e
 
 // shouldRepeat reports whether err ends only one attempt of a closed loop's call.
 func (c *call) shouldRepeat(err error) bool {
-	_, isClosedLoop := c.sink.(closedLoop)
-	return isClosedLoop && c.repeatCount < maxRepeatCount &&
-		errors.Is(err, client.ErrTooManyRequests) && !errors.Is(err, client.ErrUnknown)
+	if _, isClosedLoop := c.sink.(closedLoop); !isClosedLoop {
+		return false
+	}
+	if errors.Is(err, client.ErrTooManyRequests) && !errors.Is(err, client.ErrUnknown) {
+		return c.repeatCount < maxRepeatCount
+	}
+	return c.isFinal && !GetOutcome(err).IsAnswer() && c.repeatCount < maxFinalReadRepeatCount
 }
 
 func (c *call) repeat() {

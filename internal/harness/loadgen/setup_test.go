@@ -1,10 +1,12 @@
 package loadgen
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/harness/history"
 )
 
 func TestClosedLoopWindowShrinksWithManyShards(t *testing.T) {
@@ -32,5 +34,24 @@ func TestRecordsThatTheClientShedsAreSentAgain(t *testing.T) {
 	}
 	if len(store.records) != config.RecordCount || store.version != uint64(config.RecordCount) {
 		t.Errorf("%d writes of %d keys, expected %d of each", store.version, len(store.records), config.RecordCount)
+	}
+}
+
+func TestFinalReadIsRepeatedAfterAFailure(t *testing.T) {
+	for failureCount, isComplete := range map[int]bool{maxFinalReadRepeatCount: true, maxFinalReadRepeatCount + 1: false} {
+		store, readCounts := newFakeStore(), map[string]int{}
+		store.intercept = func(request *Request, _ *fakeRecord) (time.Duration, *client.Result, error) {
+			// The load reads only leases.
+			if request.Kind != history.KindGet || !strings.Contains(request.Key, "/record/") || readCounts[request.Key] == failureCount {
+				return 0, nil, nil
+			}
+			readCounts[request.Key]++
+			return 0, &client.Result{}, client.ErrUnavailable
+		}
+		measurement, report := runWithHistory(t, newTestConfig(store), 0)
+		if (report.FinalReadKeyCount == report.WrittenKeyCount) != isComplete || (measurement.FirstError == "") != isComplete {
+			t.Errorf("%d failures for each record: the final read covered %d of %d keys with error %q, expected completeness %v",
+				failureCount, report.FinalReadKeyCount, report.WrittenKeyCount, measurement.FirstError, isComplete)
+		}
 	}
 }
