@@ -70,3 +70,32 @@ func TestFirstFenceIsCreatedAboveAQuota(t *testing.T) {
 		check(t, err)
 	}
 }
+
+// Small values fill the room that TestFirstFenceIsCreatedAboveAQuota can leave.
+func TestFirstFenceIsCreatedAtAFullQuota(t *testing.T) {
+	const quotaBytes, electionCount = 16 << 20, 20
+	issue := xfail.Mark(t)
+	store := startClusterWithQuota(t, quotaBytes)
+	newLock := func(index int) *kubernetes.Lock { return kubernetes.NewLock(store, fmt.Sprint(key, index), "a") }
+	for index := range electionCount {
+		check(t, newLock(index).CreateWithoutDelay(t.Context(), newLeaderRecord()))
+	}
+	valueCount := 0
+	for index := range electionCount {
+		for _, valueBytes := range []int{100_000, 1000} {
+			var err error
+			for ; err == nil; valueCount++ {
+				_, err = store.Put(t.Context(), fmt.Sprint("data/", valueCount), make([]byte, valueBytes))
+			}
+			if !errors.Is(err, client.ErrQuotaExceeded) {
+				t.Fatal(err)
+			}
+		}
+		err := tryAcquire(t, newLock(index), newLeaderRecord())
+		if errors.Is(err, client.ErrQuotaExceeded) {
+			issue.Errorf("the restarted candidate %d starts no term: %v", index, err)
+			return
+		}
+		check(t, err)
+	}
+}

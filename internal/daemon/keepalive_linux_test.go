@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -25,6 +26,17 @@ func bindToInterface(connection *net.TCPConn, index int) error {
 }
 
 func TestIdleConnectionSurvivesFailedSends(t *testing.T) {
+	expectSurvivalOfFailedSends(t, xfail.MarkIntermittent) // The result depends on tcp_retries2.
+}
+
+func TestIdleConnectionSurvivesFailedSendsWithTheDefaultRetries(t *testing.T) {
+	if setting, err := os.ReadFile("/proc/sys/net/ipv4/tcp_retries2"); string(setting) != "15\n" {
+		t.Skipf("tcp_retries2 is %q with error %v, expected the default of 15", setting, err)
+	}
+	expectSurvivalOfFailedSends(t, xfail.Mark)
+}
+
+func expectSurvivalOfFailedSends(t *testing.T, mark func(testing.TB) *xfail.Issue) {
 	const outageDuration = 25 * time.Second
 	if testing.Short() {
 		t.Skipf("waits for %v", outageDuration)
@@ -48,7 +60,7 @@ func TestIdleConnectionSurvivesFailedSends(t *testing.T) {
 	if err := bindToInterface(accepted, math.MaxInt32); err != nil { // No interface has this index, so the socket has no route.
 		t.Skipf("SO_BINDTOIFINDEX failed: %v", err)
 	}
-	issue := xfail.MarkIntermittent(t) // The result depends on tcp_retries2.
+	issue := mark(t)
 	time.Sleep(outageDuration - time.Second)
 	if _, err := accepted.Write([]byte{0}); err != nil {
 		t.Fatal(err)
