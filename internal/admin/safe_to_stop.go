@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,7 +143,7 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 	if len(stoppingControllers) > 1 {
 		// A command that commits after the check can be on those members and on only one other.
 		return fmt.Errorf("%w: %w: stop %s one at a time, for example with `epochkv safe-to-stop --wait %s`",
-			ErrUnsafeToStop, errSeveralControllerMembers, strings.Join(stoppingControllers, " and "),
+			cmp.Or(s.checkGroup(ctx, group), ErrUnsafeToStop), errSeveralControllerMembers, strings.Join(stoppingControllers, " and "),
 			strings.Join(slices.DeleteFunc(slices.Clone(s.names), func(name string) bool {
 				return slices.Contains(stoppingControllers[1:], name)
 			}), " "))
