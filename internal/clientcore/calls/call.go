@@ -75,11 +75,13 @@ type Call struct {
 }
 
 type progress struct {
-	engine    *Engine
-	behavior  *Behavior
-	state     callState
-	isWrite   bool
-	isRenewal bool
+	// startSequence orders the call among those of its Engine, for the barriers.
+	startSequence uint64
+	engine        *Engine
+	behavior      *Behavior
+	state         callState
+	isWrite       bool
+	isRenewal     bool
 	// isInDoubt is true if an attempt other than the current one may have applied, or may still apply.
 	isInDoubt bool
 	// hasCallerSeenVersion is true if the request has come with an idempotency key and a seen version.

@@ -39,6 +39,7 @@ type Caller interface {
 	Do(request *api.Request, timeout time.Duration, onDone func(Result)) *Call
 	Cancel(call *Call, cause error)
 	Abandon(call *Call)
+	AbandonAfter(call, predecessor *Call)
 }
 
 // Observer sees all calls, whoever has started them.
@@ -79,9 +80,10 @@ type Engine struct {
 	recentRequests *[recentRequestCount]sentRequest
 	outcomes       lostOutcomes
 	// barriers holds the keys that have unresolved writes.
-	barriers            map[string]*barrier
-	lastBarrierSequence uint64
-	prefixBarriers      []*prefixBarrier
+	barriers       map[string]*barrier
+	prefixBarriers []*prefixBarrier
+	// blockCount counts the calls of blockKeys, and lastStartSequence those of Start.
+	blockCount, lastStartSequence uint64
 	// keyedWrites holds the unresolved writes with an idempotency key, under each of their keys.
 	keyedWrites map[string][]*keyedWrite
 	// releasedRenewals holds the calls that have waited for one of overdueRenewals, until their dispatch.
@@ -134,7 +136,9 @@ func (e *Engine) abandonCluster(cause error) {
 		calls = append(calls, getPartition(route).listCalls()...)
 	}
 	for _, key := range slices.Sorted(maps.Keys(e.barriers)) {
-		calls = append(calls, e.barriers[key].calls.list()...)
+		for _, write := range e.barriers[key].writes {
+			calls = append(calls, write.calls.list()...)
+		}
 	}
 	for _, barrier := range e.prefixBarriers {
 		calls = append(calls, barrier.calls.list()...)

@@ -51,14 +51,14 @@ func visitKeys(request *api.Request, visit func(key []byte)) {
 	}
 }
 
-// resolveInBackground blocks the keys of request until write has applied or never can. An expired outcome also
+// resolveInBackground blocks the keys of call until write has applied or never can. An expired outcome also
 // ends the wait, because the owner then rejects every further attempt.
-func (e *Engine) resolveInBackground(request *api.Request, write failure.WriteID) {
+func (e *Engine) resolveInBackground(call *Call, write failure.WriteID) {
 	if write.Key == "" {
 		return
 	}
-	unblock, resolution := e.blockKeys(request), write.NewResolveRequest()
-	resolution.Scope = request.Scope
+	unblock, resolution := e.blockKeys(call.Request, call.startSequence), write.NewResolveRequest()
+	resolution.Scope = call.Request.Scope
 	e.budget.SpendRetry() // It is sent without a token too, because a renewal with a value may wait for it.
 	e.Do(resolution, 0, func(Result) { unblock() })
 }

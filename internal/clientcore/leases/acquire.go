@@ -337,7 +337,7 @@ func newGiveBackRequest(key []byte, clusterID, ticket, token uint64) *api.Reques
 }
 
 func (a *Acquisition) giveBack(onDone func(calls.Result)) {
-	request := newGiveBackRequest(a.options.Key, a.clusterID, a.ticket, a.token)
+	request, predecessor := newGiveBackRequest(a.options.Key, a.clusterID, a.ticket, a.token), a.call
 	a.call = a.manager.calls.Do(request.CloneVT(), a.options.TTL, func(result calls.Result) {
 		if result.Err != nil && !isLeaseGone(result.Err) {
 			a.options.Session.releaseLater(request)
@@ -347,7 +347,7 @@ func (a *Acquisition) giveBack(onDone func(calls.Result)) {
 		onDone(result)
 	})
 	if a.onDone == nil {
-		a.manager.calls.Abandon(a.call)
+		a.manager.calls.AbandonAfter(a.call, predecessor)
 	}
 }
 
