@@ -66,6 +66,29 @@ def test_isolated_client_waits_only_for_a_dial_that_has_connected():
     assert [node.dial_time for node in nodes] == [100, 100.5, -math.inf, -math.inf]
 
 
+def test_isolated_client_dials_each_node_quickly_after_an_earlier_outage():
+    router = create_isolated_router(100)
+    router.budget.congestion_end = 110
+    router.budget.admit_query = lambda *_: False
+    for node in router.nodes.values():
+        node.connection, node.is_responsive, node.is_member, node.dial_time = Mock(), True, True, 95
+    dial_times = [100, 100.25, 100.5, 100.75]
+    for now in dial_times:
+        router._select_node([], {}, now)
+    assert [node.dial_time for node in router.nodes.values()] == dial_times
+
+
+def test_node_that_has_ended_an_isolation_is_preferred_to_a_silent_replica():
+    router = create_isolated_router(100)
+    replica, sender, *_ = router.nodes.values()
+    for node in (replica, sender):
+        node.connection, node.is_responsive, node.heard_time = Mock(), True, 95
+    sender.heard_time = 100
+    router.end_silence(sender, 100)
+    assert router._select_node([replica], {}, 100) is sender
+    assert router._select_node([replica], {}, 130) is replica
+
+
 def test_isolated_client_dials_a_replica_again_before_other_nodes():
     router = create_isolated_router(100)
     replica = router.nodes["d:1"]

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from .._clock import Instant
@@ -55,6 +56,8 @@ class Call:
         self.start_time = start_time
         self.deadline = start_time + timeout
         self.future = future
+        # It follows the end of future. After an outcome it runs at once, because the program can delay a callback.
+        self.on_end: Callable[[Call], None] | None = None
         # The partition that the call addresses as a whole, or 0 if it follows key_hash through splits.
         self.partition = partition
         self.route: Route | None = None

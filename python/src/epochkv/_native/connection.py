@@ -57,7 +57,7 @@ class Connection(asyncio.Protocol):
     def send_frame(self, payload: bytes) -> None:
         output = self._output
         if not output:
-            self._loop.call_soon(self._flush_output)
+            self._loop.call_soon(self.flush_output)
         output += _LENGTH.pack(len(payload))
         output += payload
         if len(output) > _MAX_UNSENT_BYTES:
@@ -116,9 +116,10 @@ class Connection(asyncio.Protocol):
         self.on_close(error)
         self.close()
 
-    def _flush_output(self) -> None:
+    def flush_output(self) -> None:
+        """Writes the frames now. Otherwise they wait for the next iteration, which the program can delay."""
         output, self._output = self._output, bytearray()
-        if not self._transport.is_closing():
+        if output and not self._transport.is_closing():
             self._transport.write(self._tls.encrypt(output) if self._tls else output)
             if self.is_full and not self._is_writing_paused:
                 self.resume_writing()

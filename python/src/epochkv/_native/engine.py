@@ -120,7 +120,7 @@ class Engine:
         if isinstance(future, _WriteFuture):
             future.on_failure = functools.partial(self._end_write, call)
         try:
-            if self.unresolved.barriers and is_ordered:
+            if self.unresolved.barriers.queues and is_ordered:
                 await self.wait_for_earlier_writes(request, timeout, is_write)
                 now = time.monotonic()
             self._start_call(call, now)
@@ -145,22 +145,21 @@ class Engine:
         self._remove_call(call)
         self.unresolved.record_end(call)
 
-    def start_renewal(self, request: Request, timeout: float) -> Call:
+    def start_renewal(self, request: Request, timeout: float, on_end: Callable[[Call], None]) -> Call:
         """Like execute for a plain renewal, which needs neither an order nor a resolution, and so no task."""
         now = time.monotonic()
         call = Call(request, 0, True, now, timeout, self.loop.create_future())
+        call.on_end = on_end
         self._start_call(call, now)
         return call
 
     async def wait_for_earlier_writes(self, request: Request, timeout: float, is_write: bool) -> None:
-        if tasks := self.unresolved.list_blocking_tasks(request, is_write):
-            _, pending = await asyncio.wait(tasks, timeout=None if timeout == math.inf else timeout)
-            if pending or any(task.cancelled() for task in tasks):
-                raise UnavailableError(f"an earlier write of the key is still unresolved after {timeout:g} s")
+        if not await self.unresolved.wait_for_writes(request, timeout, is_write):
+            raise UnavailableError(f"an earlier write of the key is still unresolved after {timeout:g} s")
 
     async def close(self) -> None:
         """Gives the resolutions, and the withdrawals of abandoned acquisitions, a short time."""
-        if not self.closed_error and (resolutions := self.unresolved.list_tasks()):
+        if not self.closed_error and (resolutions := self.unresolved.barriers.list_tasks()):
             await asyncio.wait(resolutions, timeout=_CLOSE_TIMEOUT_SECONDS)
         if self.closed_error:
             return
@@ -415,11 +414,15 @@ class Engine:
             self.unresolved.record_outcome(call.request, response)
         if not call.future.done():
             call.future.set_result(response)
+            if call.on_end:
+                call.on_end(call)
 
     def fail_call(self, call: Call, error: Exception) -> None:
         self._remove_call(call)
         if not call.future.done():
             call.future.set_exception(type(error)(*error.args))
+            if call.on_end:
+                self.loop.call_soon(call.on_end, call)
 
 
 def _close_inherited_engines() -> None:

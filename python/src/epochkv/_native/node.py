@@ -115,6 +115,7 @@ class Node:
         if not self.is_responsive:
             self.failure_time = min(self.failure_time, now)
         is_first = self.dial_time == -math.inf or self.outcome_time > self.dial_time
+        is_first |= self._router.isolation.is_active(now) and self.dial_time < self._router.isolation.silence_time
         if self.can_dial(now) and (is_first or self._router.budget.admit_query(Query.DIAL, now)):
             self.dial_time = now
             self.dial_task = self._router.start_task(self._dial())
@@ -284,6 +285,8 @@ class Node:
                 return
         if self.is_limited:
             self.release_calls(now)
+        if connection:
+            connection.flush_output()  # The answer to a late renewal starts the next one.
 
     def _update_window(self, call: Call, response: Response) -> None:
         if (queue_index := call.queue_index) == BACKGROUND_QUEUE:

@@ -34,6 +34,8 @@ _MAX_SEARCHED_NODE_COUNT = 8
 _DIAL_INTERVAL_SECONDS = 0.25
 # An isolated client dials at most this often. Once TCP has connected, a busy node may have queued the handshake.
 _ISOLATED_DIAL_INTERVAL_SECONDS, _ISOLATED_HANDSHAKE_SECONDS = 0.5, 3.0
+# For this long it dials untried nodes at the usual interval, because the fault can have spared a few of many.
+_FAST_SEARCH_SECONDS = 6.0
 # It dials a route's replicas again after this long, ahead of the other nodes.
 _REPLICA_REDIAL_SECONDS = 4.0
 # If this many endpoints have failed as the relay of a route, the client probes the others in parallel.
@@ -76,6 +78,8 @@ class Router:
         self.tasks: set[asyncio.Task[None]] = set()
         self._lookups, self._subscriptions = _QuerySeries(), _QuerySeries()
         self._last_dial_time = -math.inf
+        # The start of the last isolation that has ended. A node that has not responded since can still be cut off.
+        self._last_silence_time = -math.inf
         self._maintenance: asyncio.Task[None] | None = None
         self._relay_search: asyncio.Task[None] | None = None
 
@@ -100,6 +104,7 @@ class Router:
                 sender.mark_busy(now)
                 for node in others:
                     node.record_isolation_end(now)
+            self._last_silence_time = self.isolation.silence_time
             self.engine.reviewer.schedule_review()
         self.isolation.silence_time = math.inf
 
@@ -236,16 +241,19 @@ class Router:
         candidates = [*self.endpoints] if self.endpoints_only else [*dict.fromkeys([*preferred, *self.nodes.values()])]
         oldest_failure_time = now - _AVOIDANCE_SECONDS
 
-        def rank_node(node: Node) -> tuple[float, bool, float]:
+        def rank_node(node: Node) -> tuple[float, bool, bool, float]:
             failure_time = max(failure_times.get(node, -math.inf), oldest_failure_time)
-            return failure_time, node not in preferred, -node.outcome_time
+            is_unproven = oldest_failure_time < self._last_silence_time > node.heard_time
+            return failure_time, is_unproven, node not in preferred, -node.outcome_time
 
         responsive = [node for node in candidates if node.is_responsive]
         best = min(responsive, key=rank_node, default=None)
-        if best and now < self.budget.congestion_end and len(responsive) > 1:
+        # The connections of an isolated client only look responsive, because it has not tried them yet.
+        is_isolated = self.isolation.is_active(now)
+        if best and now < self.budget.congestion_end and len(responsive) > 1 and not is_isolated:
             return best  # The load explains its failure, and a handshake would add to that.
-        if best is None or rank_node(best)[0] > oldest_failure_time:
-            searched = candidates if len(responsive) < _MAX_SEARCHED_NODE_COUNT else [*self.endpoints]
+        if best is None or is_isolated or rank_node(best)[0] > oldest_failure_time:
+            searched = candidates if is_isolated or len(responsive) < _MAX_SEARCHED_NODE_COUNT else [*self.endpoints]
             self._dial_next_node(searched, preferred, now)
             has_just_failed = best is None or now - rank_node(best)[0] < _REDIAL_SECONDS
             if has_just_failed and any(
@@ -267,15 +275,18 @@ class Router:
             is_useless = node in self.endpoints and now - max(node.outcome_time, node.dial_time) > _REDIAL_SECONDS
             is_useless &= self.endpoints_only or not node.is_member
             # TCP backs off for longer than an outage lasts, so only a new connection finds its end in time.
-            is_silent = is_isolated and now - node.failure_time > _REDIAL_SECONDS
+            is_silent = is_isolated and (node.is_responsive or now - node.failure_time > _REDIAL_SECONDS)
             if node.can_dial(now) and (node.connection is None or is_silent or (node.is_responsive and is_useless)):
                 dialable.append(node)
         interval = _DIAL_INTERVAL_SECONDS * (min(dial_count, 3) or 1 / 16)
         if is_isolated:
             has_handshake = any(node.is_shaking_hands for node in candidates)
             interval = _ISOLATED_HANDSHAKE_SECONDS if has_handshake else _ISOLATED_DIAL_INTERVAL_SECONDS
+            untried = [node for node in dialable if node.dial_time < self.isolation.silence_time]
+            if untried and not has_handshake and now - self.isolation.silence_time < _FAST_SEARCH_SECONDS:
+                interval = _DIAL_INTERVAL_SECONDS
             replicas = [node for node in preferred if now - node.dial_time >= _REPLICA_REDIAL_SECONDS]
-            dialable = [node for node in replicas if node in dialable] or dialable
+            dialable = [node for node in replicas if node in dialable] or untried or dialable
         if dialable and now - self._last_dial_time >= interval:
             self._last_dial_time = now
             min(dialable, key=lambda node: (node.connection is not None, node.dial_time)).start_dial(now)

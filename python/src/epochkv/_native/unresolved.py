@@ -3,13 +3,13 @@
 import asyncio
 import math
 import time
-from collections.abc import Coroutine
-from dataclasses import dataclass
+from collections.abc import Coroutine, Sequence
 from typing import TYPE_CHECKING, Any
 
 from .._errors import Error, OutcomeUnknownError, PermissionDeniedError
 from ..api import protocol_pb2 as protocol
 from ..api.request_pb2 import Request, Response
+from .barriers import Barrier, Barriers, Scope
 from .call import Call, list_keys
 
 if TYPE_CHECKING:
@@ -35,27 +35,15 @@ def is_plain_renewal(request: Request) -> bool:
     )
 
 
-def _list_ended_tokens(request: Request) -> list[int]:
-    """Returns the tokens of the leases that request can end. A late attempt would undo their renewals."""
-    if request.operation in _LEASE_ENDS:
-        return [request.token]
-    return [write.token for write in request.transaction.operations if write.operation in _LEASE_ENDS]
-
-
-@dataclass(eq=False)
-class _Barrier:
-    """That of a write with an idempotency key has no task at first, because its caller may still repeat it."""
-
-    keys: list[bytes]
-    ended_tokens: list[int]
-    resolution: Request | None = None
-    task: asyncio.Task[None] | None = None
-    timer: asyncio.TimerHandle | None = None
+def _list_ended_leases(request: Request) -> set[tuple[bytes, int]]:
+    """Returns the key and token of each lease that request can end. A late attempt would undo their renewals."""
+    writes = [request] if request.operation in _LEASE_ENDS else request.transaction.operations
+    return {(write.key, write.token) for write in writes if write.operation in _LEASE_ENDS and write.token}
 
 
 class UnresolvedWrites:
     def __init__(self, engine: "Engine") -> None:
-        self.barriers: dict[bytes, list[_Barrier]] = {}
+        self.barriers = Barriers()
         self._engine = engine
         # The cluster and the expiry of each idempotency key with an unknown write, oldest first.
         self._unknown_keys: dict[bytes, tuple[int, float]] = {}
@@ -79,7 +67,7 @@ class UnresolvedWrites:
             seen_version=request.seen_version,
             idempotency_key=request.idempotency_key,
         )
-        barrier = self._add_barrier(keys, _list_ended_tokens(request), resolution)
+        barrier = self._add_barrier(keys, _list_ended_leases(request), resolution)
         if not request.idempotency_key:
             self._start_task(barrier, self._resolve_write(resolution, request.operation in _ACQUISITIONS))
             return
@@ -93,7 +81,7 @@ class UnresolvedWrites:
     def record_outcome(self, request: Request, response: Response) -> None:
         """Follows a write with an idempotency key. Late attempts repeat its outcome, unless a quota has rejected it."""
         if response.status != protocol.STATUS_QUOTA_EXCEEDED:
-            for barrier in self._list_barriers(list_keys(request)):
+            for barrier in self.barriers.list_idle(list_keys(request)):
                 if self._is_repeated(barrier, request):
                     self._remove_barrier(barrier)
 
@@ -109,63 +97,59 @@ class UnresolvedWrites:
 
     def give_back(self, key: bytes, cluster_id: int, ticket: int, token: int) -> None:
         """Cancels ticket, or else releases token, in the background. Later calls on key wait for that."""
-        self._start_task(self._add_barrier([key], [token], None), self._give_back(key, cluster_id, ticket, token))
+        barrier = self._add_barrier([key], {(key, token)} if token else set(), None)
+        self._start_task(barrier, self._give_back(key, cluster_id, ticket, token))
 
-    def list_blocking_tasks(self, request: Request, is_write: bool) -> list[asyncio.Task[None]]:
-        """Returns the tasks that must end before request is sent. It starts those of idempotency keys for a write."""
+    async def wait_for_writes(self, request: Request, timeout: float, is_write: bool) -> bool:
+        """Reports whether the writes that request must follow are resolved within timeout.
+
+        For a write, it starts the resolutions of those with idempotency keys.
+        """
+        scopes = self._list_scopes(request)
+        if is_write:
+            for barrier in self.barriers.list_idle(scopes):
+                if not self._is_repeated(barrier, request):
+                    self._start_resolution(barrier)
+        return await self.barriers.wait_for_scopes(scopes, None if timeout == math.inf else timeout)
+
+    def _list_scopes(self, request: Request) -> Sequence[Scope]:
         if request.operation == protocol.OPERATION_LIST:
-            keys = [key for key in self.barriers if key.startswith(request.key)]
-        elif request.operation in (protocol.OPERATION_WATCH, protocol.OPERATION_PROBE):
+            return [key for key in self.barriers.queues if isinstance(key, bytes) and key.startswith(request.key)]
+        if request.operation in (protocol.OPERATION_WATCH, protocol.OPERATION_PROBE):
             return []
-        else:
-            keys = list_keys(request)
-        barriers = self._list_barriers(keys)
-        if is_plain_renewal(request):
-            barriers = {barrier for barrier in barriers if request.token and request.token in barrier.ended_tokens}
-        for barrier in barriers:
-            if is_write and not self._is_repeated(barrier, request):
-                self._start_resolution(barrier)
-        return [barrier.task for barrier in barriers if barrier.task]
+        return [(request.key, request.token)] if is_plain_renewal(request) else list_keys(request)
 
-    def list_tasks(self) -> list[asyncio.Task[None]]:
-        return [barrier.task for barrier in self._list_barriers(list(self.barriers)) if barrier.task]
-
-    def _list_barriers(self, keys: list[bytes]) -> set[_Barrier]:
-        return {barrier for key in keys for barrier in self.barriers.get(key, ())}
-
-    def _is_repeated(self, barrier: _Barrier, request: Request) -> bool:
+    def _is_repeated(self, barrier: Barrier, request: Request) -> bool:
         idempotency_key = barrier.resolution.idempotency_key if barrier.resolution is not None else b""
         return barrier.task is None and b"" != idempotency_key == request.idempotency_key
 
-    def _add_barrier(self, keys: list[bytes], ended_tokens: list[int], resolution: Request | None) -> _Barrier:
-        barrier = _Barrier(keys, ended_tokens, resolution)
-        for key in keys:
-            self.barriers.setdefault(key, []).append(barrier)
+    def _add_barrier(
+        self, keys: list[bytes], ended_leases: set[tuple[bytes, int]], resolution: Request | None
+    ) -> Barrier:
+        barrier = Barrier([*keys, *ended_leases], resolution)
+        self.barriers.add_barrier(barrier)
         return barrier
 
-    def _remove_barrier(self, barrier: _Barrier) -> None:
+    def _remove_barrier(self, barrier: Barrier, is_resolved: bool = True) -> None:
         if barrier.timer:
             barrier.timer.cancel()
-        for key in barrier.keys:
-            self.barriers[key].remove(barrier)
-            if not self.barriers[key]:
-                del self.barriers[key]
+        self.barriers.remove_barrier(barrier, is_resolved)
 
-    def _start_resolution(self, barrier: _Barrier) -> None:
+    def _start_resolution(self, barrier: Barrier) -> None:
         if barrier.task is None and barrier.resolution is not None:
             self._start_task(barrier, self._resolve_write(barrier.resolution, is_acquisition=False))
 
-    def _start_task(self, barrier: _Barrier, coroutine: Coroutine[Any, Any, None]) -> None:
+    def _start_task(self, barrier: Barrier, coroutine: Coroutine[Any, Any, None]) -> None:
         barrier.task = self._engine.router.start_task(coroutine)
+        self.barriers.mark_running(barrier)
         barrier.task.add_done_callback(lambda task: self._end_task(barrier, task.cancelled()))
 
-    def _end_task(self, barrier: _Barrier, is_cancelled: bool) -> None:
+    def _end_task(self, barrier: Barrier, is_cancelled: bool) -> None:
+        self._remove_barrier(barrier, is_resolved=not is_cancelled)
         if is_cancelled and barrier.resolution is not None:
-            barrier.task = (
-                None  # A program can cancel all tasks, and then write. That write starts the resolution again.
-            )
-        else:
-            self._remove_barrier(barrier)
+            # A program can cancel all tasks, and then write. That write starts the resolution again.
+            barrier.task = None
+            self.barriers.add_barrier(barrier)
 
     async def _resolve_write(self, resolution: Request, is_acquisition: bool) -> None:
         outcome = await self._fetch_outcome(resolution, is_write=False)

@@ -82,8 +82,7 @@ class Acquisition:
                 if self._is_ttl_too_short():
                     raise UnavailableError(str(error)) from error
                 if get_remaining(self._start_time, self._timeout) == 0:
-                    if withdrawals := engine.unresolved.list_blocking_tasks(template, is_write=False):
-                        await asyncio.wait(withdrawals, timeout=_WITHDRAWAL_SECONDS)
+                    await engine.unresolved.wait_for_writes(template, _WITHDRAWAL_SECONDS, is_write=False)
                     message = f"lock {decode_key(template.key)!r}: no grant within {self._timeout:g} s"
                     raise UnavailableError(f"{message}: {error}") from error
             await asyncio.sleep(0.05)

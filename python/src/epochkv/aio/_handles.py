@@ -124,8 +124,14 @@ class Handles:
                 del self._timers[lease._timer_time]
 
     def _run_timer(self, boot_time: float) -> None:
+        nodes = set()
         for lease in self._timers.pop(boot_time)[1]:
             lease._advance()
+            if lease._renewal:
+                nodes.add(lease._renewal.node)
+        for node in nodes:
+            if node and node.connection:
+                node.connection.flush_output()
 
     async def _detect_suspends(self, clock_offset: float) -> None:
         """The event loop's timers stop during a suspend, so this sets them again afterwards."""

@@ -195,17 +195,15 @@ class Lease:
             if self._renewal is None and now >= self._renewal_time:
                 self._renewal_time = self._round_time(now + self.ttl / RENEWALS_PER_TTL)
                 request = self._build_request(protocol.OPERATION_LEASE_RENEW)
-                self._renewal = self._caller.engine.start_renewal(request, remaining)
-                self._renewal.future.add_done_callback(
-                    functools.partial(self._handle_renewal, self._renewal, send_time)
-                )
+                on_end = functools.partial(self._handle_renewal, send_time)
+                self._renewal = self._caller.engine.start_renewal(request, remaining, on_end)
             check_time = send_time[0] + remaining * _DEADLINE_TIMER_FRACTION
             self._caller.handles.set_timer(
                 self, self._renewal_time if now < self._renewal_time < check_time else check_time
             )
 
-    def _handle_renewal(self, call: Call, send_time: Instant, future: asyncio.Future[Response]) -> None:
-        self._renewal = None
+    def _handle_renewal(self, send_time: Instant, call: Call) -> None:
+        self._renewal, future = None, call.future
         if error := future.exception():
             logger.debug("the renewal of lease %r failed: %s", self.key, error)
             delay = min(self.ttl / _GRID_INTERVALS_PER_TTL, _MAX_RETRY_DELAY_SECONDS)
