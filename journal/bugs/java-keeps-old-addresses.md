@@ -20,8 +20,13 @@ the case of some of the name's first six letters, by the present second. All cli
 
 We rejected a JVM-wide `networkaddress.cache.ttl`, which is the program's to set and is read only once, and JNDI's resolver, which ignores the hosts file and the search domains.
 
-A name with fewer than five letters has too few variants, so its addresses can still be up to 30 s old. So can those from `-Djdk.net.hosts.file`, whose reader compares the case.
+A name with fewer than five letters has fewer variants than the cache has seconds. At one a second, it used them up and then got results that were up to 30 s old.
+Its variants are now spread over 32 s, so a result is at most 2, 4, 8 or 16 s old with four, three, two or one letters. That costs such names the quick reaction of the first seconds.
+The unchanged name is one of the variants, and a lookup from before the failure can have cached it, which can double those times once.
+
+We found no further variants: a trailing dot turns the search domains off. So the shortest names remain a [known issue](../../docs/known-issues.md#java-follows-a-very-short-host-name-to-its-new-address-late),
+as does `-Djdk.net.hosts.file`, whose reader compares the case.
 
 ## Test
 
-`PathTest.clientFollowsANameToItsNewAddress`
+`PathTest.clientFollowsANameToItsNewAddress` and `HostNamesTest`

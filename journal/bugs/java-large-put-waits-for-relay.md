@@ -14,8 +14,13 @@ Only the client's packets to the owner are dropped. A put of 1 MB took 12.3 and 
 
 ## Fix
 
-None yet, and none was tried. A shorter limit would repeat the put on slower links again. A fix needs evidence of the upload's progress.
+Once a relay has reached the owner, the client opens a second TCP connection to the owner's address, without a handshake. A SYN does not wait behind the upload.
+If three get no answer in 4 s, and the node has sent nothing else, the link is closed, and the put goes to the relay. It now takes 5.4 s. A slow link costs its node one accepted connection in 4 s.
+
+A shorter limit would repeat the put on slower links again. The JDK does not show a socket's acknowledged bytes, and its buffer can take the whole value at once. A ping over UDP would not serve `tcpOnly`.
+
+If only the old connection is dead, or a proxy accepts the new one, the put still waits 12 s. That is a [known issue](../../docs/known-issues.md#a-large-java-put-waits-long-on-a-dead-connection).
 
 ## Test
 
-None. It is a [known issue](../../docs/known-issues.md#a-large-java-put-waits-long-for-a-relay).
+`PathTest.largePutUsesARelayIfThePathToItsOwnerIsCut`

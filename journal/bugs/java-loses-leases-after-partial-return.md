@@ -23,7 +23,7 @@ For 20 s after an isolation, only the failure of a node that has responded since
 | One replica | 1 of 20 leases lost, 19.2 s | 6.8 s, 8.4 s; 5.8 s, 7.6 s |
 
 The calls' times include the outage. After an outage of 10 s with the owner still cut, four leases had at least 2.1 s left, in one run.
-Service returns 3 to 5 s after a replica does, against 1.5 s before those rules, because the owner's suspicion still starts again once.
+Service returned 3 to 5 s after a replica did, against 1.5 s before those rules, because the owner's suspicion started again once. [A later fix](partial-cut-after-outage-loses-leases.md) removed that wait.
 
 ## Test
 

@@ -21,4 +21,4 @@ So the Go client gives the response of a busy node a credit of 7 s. A pause of t
 
 ## Test
 
-`TestResponseThatHasWaitedForAPausedClientGivesNoSeenVersion`, `TestSeenVersionOfABusyNodeHasABoundedCreditForItsQueue` and `test_late_response_gives_no_seen_version`. Java has no test.
+`TestResponseThatHasWaitedForAPausedClientGivesNoSeenVersion`, `TestSeenVersionOfABusyNodeHasABoundedCreditForItsQueue`, `test_late_response_gives_no_seen_version` and `PathTest.ageOfASeenVersionCountsFromItsRequest`

@@ -34,6 +34,8 @@ final class Acquisition {
     private boolean mayHaveHeld;
     private EpochKvException failure;
     private boolean isDone;
+    /** It is null until a withdrawal begins. */
+    private Barriers.Barrier barrier;
     /** The orphan that a resumption gives a new handle, or null. */
     private Orphans.Orphan resumedOrphan;
 
@@ -244,7 +246,7 @@ final class Acquisition {
             reportFailure();
             return;
         }
-        engine.barriers.add(List.of(key));
+        barrier = engine.barriers.add(List.of(key));
         timer.set(loop.now + WITHDRAWAL_TIMEOUT);
         if ((token | ticket) != 0) {
             giveBack();
@@ -267,7 +269,7 @@ final class Acquisition {
     }
 
     private void endWithdrawal(boolean mayHaveBeenGranted) {
-        engine.removeBarriers(List.of(key));
+        engine.removeBarrier(barrier);
         mayHaveHeld |= mayHaveBeenGranted;
         reportFailure();
     }

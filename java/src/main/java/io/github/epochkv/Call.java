@@ -11,6 +11,8 @@ final class Call {
     State state = State.WAITING;
     long startedAt;
     boolean skipsBarriers;
+    /** The sequence number of the last barrier before the call's start. */
+    long barrierSequence;
     /** The orphans that a success frees. */
     List<Orphans.Orphan> releasedOrphans = List.of();
 
@@ -31,8 +33,10 @@ final class Call {
     Link link;
     /** The time at which the response to the current attempt is due. */
     long dueAt;
-    /** The time at which a slow link would have sent the current attempt. */
+    /** The time at which a slow link would have sent the current attempt, or at which the answer to a ping has shown its arrival. */
     long uploadEndsAt;
+    /** It is true for a large attempt until that answer. */
+    boolean isUploading;
     /** The call IDs of the earlier attempts that have no answer. */
     List<Long> supersededIds = List.of();
     /** The end of the backoff after a rejection. */

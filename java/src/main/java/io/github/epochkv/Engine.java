@@ -28,6 +28,8 @@ final class Engine implements Pool.Listener {
     /** A renewal or a packet is resent after a third of its remaining time, and at least this, whatever its node reports. */
     private static final long MIN_RESEND_DELAY = 3 * Clock.SECOND;
     private static final long PROBE_TIMEOUT = 8 * Clock.SECOND;
+    /** A large attempt gets this long after its upload before it can count as lost, because a repetition is expensive. */
+    private static final long LARGE_WRITE_TIME = Clock.SECOND;
     private static final long STALL_DELAY = 1250 * Clock.MILLISECOND;
     /** A partition whose ancestor still serves after this long was lost with a split. */
     private static final long MAX_SPLIT_DELAY = 10 * Clock.SECOND;
@@ -72,6 +74,7 @@ final class Engine implements Pool.Listener {
     void start(Call call) {
         call.startedAt = loop.now;
         call.dueAt = loop.now;
+        call.barrierSequence = barriers.getLastSequence();
         call.isInDoubt = call.request.operation == Operation.RESOLVE; // Only an outcome says anything about the write.
         calls.add(call);
         scheduleScan(loop.now + SCAN_INTERVAL);
@@ -109,8 +112,8 @@ final class Engine implements Pool.Listener {
         }
     }
 
-    void removeBarriers(List<String> keys) {
-        barriers.remove(keys);
+    void removeBarrier(Barriers.Barrier barrier) {
+        barriers.remove(barrier);
         wakeCalls();
     }
 
@@ -207,7 +210,7 @@ final class Engine implements Pool.Listener {
             failByTimeout(call);
         } else if (request.clusterId != 0 && request.clusterId != pool.clusterId && pool.hasReachedCluster) {
             fail(call, ErrorCode.WRONG_CLUSTER, String.format("the client uses cluster %016x, expected %016x", pool.clusterId, request.clusterId));
-        } else if (call.attemptCount == 0 && !call.skipsBarriers && barriers.isBlocked(request)) {
+        } else if (call.attemptCount == 0 && !call.skipsBarriers && barriers.isBlocked(request, call.barrierSequence)) {
             call.lastError = "an earlier write to the key is still unresolved";
         } else if (findRoute(call) && !pool.isolation.isWaiting(call) && findLink(call)) {
             if (needsProbe(call)) {
@@ -339,6 +342,7 @@ final class Engine implements Pool.Listener {
         call.state = Call.State.IN_FLIGHT;
         call.dueAt = loop.now + request.waitMillis * Clock.MILLISECOND;
         call.uploadEndsAt = call.link.recordUpload(request.arguments.getSize());
+        call.isUploading = call.uploadEndsAt != 0;
         call.lastError = null;
         attempts.put(request.callId, call);
         call.link.attemptCount += request.waitMillis == 0 ? 1 : 0;
@@ -426,10 +430,9 @@ final class Engine implements Pool.Listener {
     /** Holds back the calls on the keys of write until it has applied or never can. An expired outcome also means that. */
     private CompletableFuture<Call> resolve(Request write) {
         CompletableFuture<Call> result = new CompletableFuture<>();
-        List<String> keys = write.listKeys();
-        barriers.add(keys);
+        Barriers.Barrier barrier = barriers.add(write.listKeys());
         start(new Call(write.createResolution(), Clock.NEVER, resolution -> {
-            removeBarriers(keys);
+            removeBarrier(barrier);
             result.complete(resolution);
         }));
         return result;
@@ -504,16 +507,25 @@ final class Engine implements Pool.Listener {
         if (delay < Link.OVERDUE_DELAY && link.isUsable()) {
             return;
         }
+        if (call.isUploading && link.confirmedAt > call.dueAt) {
+            // The ping has waited behind the upload, so the node has only just received the attempt.
+            call.isUploading = false;
+            call.uploadEndsAt = loop.now;
+        } else if (call.isUploading && link.isSuspected() && link instanceof TcpLink connection && hasOtherPath(call)) {
+            connection.testPath();
+        }
         long queueTimeout = call.window.getTimeout(call);
         if (delay > Math.max(queueTimeout, link.getTimeout())) {
             call.lastError = link.silenceMessage;
             call.window.returnCredit(call);
             link.ping();
         }
-        if (!link.isUsable() || delay > Math.max(STALL_DELAY + link.peer.getBusyDelay(), 2 * link.getRequestDelay())) {
+        if (!link.isUsable() || delay > Math.max(STALL_DELAY + link.peer.getBusyDelay(), 2 * link.getRequestDelay())
+                || delay > Router.RELAY_DELAY && link.peer.isSilent()) {
             router.reportStalled(call.route);
         }
         long lossDelay = Math.max(Link.OVERDUE_DELAY << Math.min(call.attemptCount - 1, 2), Math.max(2 * link.getRequestDelay(), queueTimeout));
+        long answerAt = call.uploadEndsAt == 0 ? call.dueAt : call.uploadEndsAt + LARGE_WRITE_TIME;
         if (link.isUsable() && call.request.hasPriority && isResendDue(call)) {
             link.ping(); // No reported delay may hide a failure from a renewal.
             router.reportStalled(call.route);
@@ -521,7 +533,7 @@ final class Engine implements Pool.Listener {
             dispatch(call, false);
         } else if (!link.isUsable() && (mayProbeSession(call) || loop.now >= call.uploadEndsAt && hasOtherPath(call))) {
             dispatch(call, false);
-        } else if (link.isUsable() && (link.confirmedAt >= call.dueAt + lossDelay || link instanceof DatagramLink && isResendDue(call))) {
+        } else if (link.isUsable() && (link.confirmedAt >= answerAt + lossDelay || link instanceof DatagramLink && isResendDue(call))) {
             pool.budget.requestRetry(call);
         }
     }

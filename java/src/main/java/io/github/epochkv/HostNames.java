@@ -9,17 +9,25 @@ import java.net.UnknownHostException;
  */
 final class HostNames {
     private static final int VARIANT_BITS = 6;
+    /** The variants repeat after at least this long, when the JVM has dropped their first results. */
+    private static final long MIN_CYCLE_SECONDS = 32;
 
     private HostNames() {
     }
 
-    /** Blocks, and returns addresses that are about a second old at most, if host has at least five letters. */
+    /** Blocks, and returns the addresses from the first lookup of the present variant of host. */
     static InetAddress[] resolveAgain(String host) throws UnknownHostException {
         try {
-            return InetAddress.getAllByName(varyCase(host, System.nanoTime() / Clock.SECOND));
+            return InetAddress.getAllByName(selectVariant(host, System.nanoTime() / Clock.SECOND));
         } catch (UnknownHostException e) {
             return InetAddress.getAllByName(host); // The JDK's own reader of a hosts file compares the case.
         }
+    }
+
+    /** Returns the variant for the time seconds. A short name has few, so each lasts longer: 2 s with four letters, and 16 s with one. */
+    static String selectVariant(String host, long seconds) {
+        long letterCount = Math.min(host.chars().filter(Character::isLetter).count(), VARIANT_BITS);
+        return varyCase(host, Math.floorDiv(seconds, Math.max(MIN_CYCLE_SECONDS >> letterCount, 1)));
     }
 
     /** Inverts the case of the first letters of host that the bits of variant select. An IPv6 address stays as it is. */

@@ -45,7 +45,7 @@ final class Isolation {
 
     /** If peer has been silent since a recent isolation, its failure starts no further one, whose end would clear its suspicion again. */
     void recordFailure(Peer peer) {
-        if (Math.max(peer.connection.heardAt, peer.datagrams.heardAt) >= endedAt || loop.now - endedAt > MAX_REMAINING_TIME) {
+        if (peer.getHeardAt() >= endedAt || loop.now - endedAt > MAX_REMAINING_TIME) {
             silentSince = Math.min(silentSince, loop.now);
         }
     }

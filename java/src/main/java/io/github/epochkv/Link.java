@@ -139,6 +139,14 @@ abstract class Link {
         }
     }
 
+    /** Stops using the link for calls, and pings it until it responds. */
+    final void suspect() {
+        if (isUsable()) {
+            becomeSuspected();
+            silenceTimer.set(loop.now);
+        }
+    }
+
     final void restartSuspicion() {
         suspectedAt = loop.now;
     }
@@ -292,6 +300,12 @@ abstract class Link {
         pool.listener.wakeCalls();
     }
 
+    private void becomeSuspected() {
+        state = State.SUSPECTED;
+        suspectedAt = loop.now;
+        peer.recordFailure(this, new EpochKvException(ErrorCode.UNAVAILABLE, peer.address + ": no answer to a ping"));
+    }
+
     private void sendPing(long timeout) {
         Request request = new Request(Operation.PING, "");
         send(request);
@@ -302,10 +316,8 @@ abstract class Link {
 
     private void checkSilence() {
         if (isUsable() && heardAt <= pingedAt) {
-            state = State.SUSPECTED;
-            suspectedAt = loop.now;
             pool.isolation.recordFailure(peer);
-            peer.recordFailure(this, new EpochKvException(ErrorCode.UNAVAILABLE, peer.address + ": no answer to a ping"));
+            becomeSuspected();
         }
         long silence = loop.now - suspectedAt;
         // A session outlasts an isolation, and an upload that delays the ping may still be in progress.

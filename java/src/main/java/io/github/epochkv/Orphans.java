@@ -52,10 +52,9 @@ final class Orphans {
             timer.set(engine.loop.now + Clock.addJitter(RELEASE_RETRY_DELAY));
             if (callCount == 0) {
                 // A later renewal must not succeed while the release can still apply.
-                List<String> keys = List.of(id.key());
-                Call release = new Call(lease.createRequest(Operation.LEASE_RELEASE), Clock.NEVER, ended -> engine.removeBarriers(keys));
+                Barriers.Barrier barrier = engine.barriers.add(List.of(id.key()));
+                Call release = new Call(lease.createRequest(Operation.LEASE_RELEASE), Clock.NEVER, ended -> engine.removeBarrier(barrier));
                 release.skipsBarriers = true;
-                engine.barriers.add(keys);
                 engine.start(release);
             }
         }

@@ -13,7 +13,7 @@ final class Peer {
     private static final long LARGE_RESPONSE_MEMORY = 10 * Clock.SECOND;
     private static final long REFUSAL_MEMORY = 2 * Clock.SECOND;
     private static final long MIN_FALLBACK_DELAY = 500 * Clock.MILLISECOND;
-    private static final long MAX_FALLBACK_DELAY = 8 * Clock.SECOND;
+    private static final long MAX_FALLBACK_DELAY = 7 * Clock.SECOND;
     /** While a connection works, a failed join is repeated this rarely. */
     private static final long REJOIN_INTERVAL = 30 * Clock.SECOND;
     private static final long MAX_CONNECTION_IDLE_TIME = 30 * Clock.SECOND;
@@ -29,6 +29,8 @@ final class Peer {
     volatile EpochKvException lastError;
     long failedAt;
     long failingSince;
+    /** The last time at which a search for a responsive node has dialed or pinged this one. */
+    long contactedAt;
     /** Until this time, other nodes are preferred for route queries. */
     long avoidedUntil;
     /** A node that has been shown to reach this one while the client does not, or null. */
@@ -82,22 +84,39 @@ final class Peer {
         return findUsableLink() == null && (tickets.prefersDatagrams() ? datagrams.canOpen() : connection.canOpen());
     }
 
-    boolean isOpening() {
-        return connection.isOpening() || datagrams.isOpening();
+    long getHeardAt() {
+        return Math.max(connection.heardAt, datagrams.heardAt);
+    }
+
+    /** Reports whether the node's last failure stands. The end of an isolation clears lastError, but is no sign of life of this node. */
+    boolean isSilent() {
+        return lastError != null || getHeardAt() < failedAt;
+    }
+
+    /** Follows a probe that has reached this node through newRelay. */
+    void recordRelay(Peer newRelay) {
+        if (lastError == null && isSilent()) {
+            datagrams.suspect();
+        }
+        relay = newRelay;
     }
 
     boolean isClosed() {
         return connection.isClosed() && datagrams.isClosed();
     }
 
-    /** Starts to open a link for small requests. UDP may be blocked once they have waited for fallbackDelay since startTime. */
+    /**
+     * Starts to open a link for small requests. UDP may be blocked once they have waited for half of fallbackDelay since
+     * startTime. A congested node gets all of it, because its load can explain the silence, and a handshake adds to that.
+     */
     void open(long startTime, long fallbackDelay) {
+        long maxSilence = budget.isCongested() ? fallbackDelay : fallbackDelay / 2;
         if (tickets.isValid() && (!connection.isUsable() || loop.now - failedJoinAt > REJOIN_INTERVAL)) {
             datagrams.open();
         }
         if (!tickets.prefersDatagrams() || loop.now - datagrams.refusedAt < REFUSAL_MEMORY) {
             openConnection(0);
-        } else if (loop.now - Math.max(startTime, Math.max(packetsResumedAt, datagrams.heardAt)) > fallbackDelay
+        } else if (loop.now - Math.max(startTime, Math.max(packetsResumedAt, datagrams.heardAt)) > maxSilence
                 && connection.canOpen() && tickets.admitFallback()) {
             openConnection(fallbackDelay / 4);
         }
@@ -161,8 +180,8 @@ final class Peer {
     void recordFailure(Link link, EpochKvException error) {
         failedJoinAt = link == datagrams && link.isOpening() ? loop.now : failedJoinAt;
         if (link != datagrams || !connection.isUsable()) {
+            failingSince = isSilent() ? failingSince : loop.now;
             failedAt = loop.now;
-            failingSince = lastError == null ? failedAt : failingSince;
             lastError = error;
         }
     }

@@ -6,13 +6,17 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** A series of ROUTES requests, of which one at a time is awaited. It chooses the node to ask, and dials one if none responds. */
+/** A series of ROUTES requests, of which one at a time is awaited. It chooses the node to ask, and searches for one if none responds. */
 final class RouteQuery {
     private static final long MIN_RETRY_DELAY = 20 * Clock.MILLISECOND;
     private static final long MAX_RETRY_DELAY = 250 * Clock.MILLISECOND;
     private static final long DIAL_INTERVAL = 250 * Clock.MILLISECOND;
     private static final long FALLBACK_DELAY = 4 * Clock.SECOND;
     private static final long AVOIDANCE_DURATION = 2 * Clock.SECOND;
+    /** For this long after an unanswered request, only a node that has responded since is suitable. */
+    private static final long SEARCH_DURATION = 10 * Clock.SECOND;
+    /** A search pings an open session as rarely as it repeats a failed join. */
+    private static final long SEARCH_PING_INTERVAL = 4 * Clock.SECOND;
     private static final int MAX_REJECTION_COUNT = 3;
     private static final int SUITABLE_RANK = 4;
 
@@ -20,11 +24,13 @@ final class RouteQuery {
     private final EventLoop loop;
     private Link source;
     private long callId;
+    private long sentAt;
     private long dueAt;
+    /** The send time of the last request that has had no answer, or 0. */
+    private long unansweredAt;
     private long retryAt;
     private int failureCount;
-    private Peer dialed;
-    private long dialedAt;
+    private Peer contacted;
 
     RouteQuery(Pool pool) {
         this.pool = pool;
@@ -33,21 +39,20 @@ final class RouteQuery {
 
     /** Returns the link for the next request, or null if that must wait. doubted is the route in question, or null. */
     Link selectSource(Route doubted, Collection<Route> cachedRoutes) {
-        if (source != null && source.isUsable() && loop.now < dueAt + source.getTimeout()) {
-            return null;
-        } else if (source != null) {
+        if (source != null && (!source.isUsable() || loop.now >= dueAt + source.getTimeout())) {
             source.ping();
             source.peer.avoidedUntil = loop.now + AVOIDANCE_DURATION;
+            unansweredAt = sentAt;
             source = null;
         }
-        if (loop.now < retryAt) {
+        if (source == null ? loop.now < retryAt : !isUnproven(source)) {
             return null;
         }
         Link best = findBestLink(doubted);
         if (best == null || rankLink(best, doubted) < SUITABLE_RANK) {
-            dialNextNode(doubted, cachedRoutes);
+            contactNextNode(doubted, cachedRoutes);
         }
-        return best;
+        return source == null ? best : null;
     }
 
     /** Ties are broken at random, so that the clients of a failed zone spread over all other nodes. */
@@ -73,6 +78,7 @@ final class RouteQuery {
         link.send(request);
         source = link;
         callId = request.callId;
+        sentAt = loop.now;
         dueAt = loop.now + request.waitMillis * Clock.MILLISECOND;
         retryAt = loop.now + Clock.computeBackoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, failureCount++);
     }
@@ -95,24 +101,42 @@ final class RouteQuery {
     /** A replica is told of a change first, and a node that has just responded has not failed with the owner. */
     private int rankLink(Link link, Route doubted) {
         int memberIndex = doubted == null ? -1 : doubted.members.indexOf(link.peer);
-        return (memberIndex != 0 && loop.now >= link.peer.avoidedUntil ? SUITABLE_RANK : 0) + (memberIndex > 0 ? 2 : 0)
-                + (loop.now - link.heardAt < Link.OVERDUE_DELAY ? 1 : 0);
+        boolean isSuitable = memberIndex != 0 && loop.now >= link.peer.avoidedUntil && !isUnproven(link);
+        return (isSuitable ? SUITABLE_RANK : 0) + (memberIndex > 0 ? 2 : 0) + (loop.now - link.heardAt < Link.OVERDUE_DELAY ? 1 : 0);
     }
 
-    /** Staggers the dials, and keeps the earlier ones. A replica comes first, and a node that has just failed comes last. */
-    private void dialNextNode(Route doubted, Collection<Route> cachedRoutes) {
-        if (dialed != null && dialed.isOpening() && loop.now < dialedAt + DIAL_INTERVAL * (dialed.connection.isHandshaking() ? 4 : 1)) {
+    /** Reports whether the fault that has left a recent request unanswered can have cut link too. */
+    private boolean isUnproven(Link link) {
+        return link.heardAt < unansweredAt && loop.now - unansweredAt < SEARCH_DURATION;
+    }
+
+    /** Returns the open link of peer that a search should ping now, or null. A suspected connection has a ping in its queue. */
+    private Link findUntestedLink(Peer peer) {
+        Link link = peer.findUsableLink();
+        link = link == null && peer.datagrams.isSuspected() ? peer.datagrams : link;
+        return link != null && isUnproven(link) && loop.now - peer.contactedAt >= SEARCH_PING_INTERVAL ? link : null;
+    }
+
+    /** Dials or pings one node in each interval, and keeps the earlier dials. A replica comes first, and a node that has just failed last. */
+    private void contactNextNode(Route doubted, Collection<Route> cachedRoutes) {
+        if (contacted != null && !contacted.isClosed()
+                && loop.now < contacted.contactedAt + DIAL_INTERVAL * (contacted.connection.isHandshaking() ? 4 : 1)) {
             return;
         }
         Set<Peer> candidates = new LinkedHashSet<>(doubted == null ? Set.of() : doubted.members);
         candidates.addAll(pool.endpoints);
         cachedRoutes.forEach(route -> candidates.addAll(route.members));
         pool.retainPeers(candidates);
-        Comparator<Peer> order = Comparator.comparingLong(peer -> peer.lastError == null ? 0 : peer.failedAt);
-        candidates.stream().filter(Peer::canOpen).min(order).ifPresent(peer -> {
-            peer.open(peer.lastError == null ? loop.now : peer.failingSince, FALLBACK_DELAY);
-            dialed = peer;
-            dialedAt = loop.now;
+        Comparator<Peer> order = Comparator.comparingLong(
+                peer -> Math.max(peer.isSilent() ? peer.failedAt : 0, peer.getHeardAt() < peer.contactedAt ? peer.contactedAt : 0));
+        candidates.stream().filter(peer -> peer.canOpen() || findUntestedLink(peer) != null).min(order).ifPresent(peer -> {
+            if (peer.canOpen()) {
+                peer.open(peer.lastError == null ? loop.now : peer.failingSince, FALLBACK_DELAY);
+            } else {
+                findUntestedLink(peer).send(new Request(Operation.PING, "")); // It has no timeout, so it causes no suspicion and no further pings.
+            }
+            peer.contactedAt = loop.now;
+            contacted = peer;
         });
     }
 }

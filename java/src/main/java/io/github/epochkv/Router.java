@@ -12,13 +12,14 @@ import java.util.function.IntSupplier;
 
 /** Fetches the routes that calls lack or doubt, and finds a relay to an owner that only this client cannot reach. */
 final class Router {
+    static final long RELAY_DELAY = Clock.SECOND;
+
     private static final int PAGE_LENGTH = 64;
     private static final int MAX_LOOKUP_COUNT = 960;
     private static final int MAX_KNOWN_ROUTE_COUNT = 1024;
     /** It exceeds the encoded size of a hash, a partition or an epoch. */
     private static final int MAX_ELEMENT_BYTES = 11;
     private static final long SUBSCRIPTION_WAIT_MILLIS = 1000;
-    private static final long RELAY_DELAY = Clock.SECOND;
     private static final long RELAY_PROBE_INTERVAL = 500 * Clock.MILLISECOND;
     /** A split that the nodes have not known for this long was lost with its children. */
     private static final long LOST_SPLIT_DELAY = 3 * Clock.SECOND;
@@ -122,7 +123,7 @@ final class Router {
         }
         relayProbes.forEach((owner, probe) -> {
             if (probe.callId == response.callId && response.status == Status.OK) {
-                owner.relay = link.peer;
+                owner.recordRelay(link.peer);
                 pool.listener.wakeCalls();
             }
         });
@@ -194,7 +195,7 @@ final class Router {
     private void seekRelay(Route route) {
         Peer owner = route.getOwner();
         RelayProbe last = relayProbes.get(owner);
-        if (owner.lastError == null || pool.isolation.isActive() || loop.now - owner.failingSince < RELAY_DELAY
+        if (!owner.isSilent() || pool.isolation.isActive() || loop.now - owner.failingSince < RELAY_DELAY
                 || owner.relay != null || last != null && loop.now - last.sentAt < RELAY_PROBE_INTERVAL) {
             return;
         }

@@ -3,6 +3,10 @@ package io.github.epochkv;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.NoRouteToHostException;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
@@ -21,6 +25,8 @@ final class TcpLink extends Link {
     /** A busy node accepts late. But a node can also lose a connection without a reset, so a first dial gets less time. */
     private static final long GREETING_TIMEOUT = 15 * Clock.SECOND;
     private static final long FIRST_GREETING_TIMEOUT = 6 * Clock.SECOND;
+    /** It allows three SYN packets, so that a full queue on a slow link does not pass for a cut. */
+    private static final int PATH_TEST_TIMEOUT_MILLIS = 4000;
     private static final int INPUT_BYTES = 64 << 10;
     private static final int MAX_READS_PER_TURN = 32;
     private static final int OUTPUT_BYTES = 4 << 10;
@@ -40,6 +46,7 @@ final class TcpLink extends Link {
     private long helloSentAt;
     /** Until this time, an earlier timeout shows that the node needs longer to greet. */
     private long slowUntil;
+    private long nextPathTestAt;
     private volatile boolean isConnected;
 
     TcpLink(Pool pool, Peer peer) {
@@ -49,6 +56,33 @@ final class TcpLink extends Link {
     /** Reports whether the node has accepted the connection, and has yet to greet. */
     boolean isHandshaking() {
         return isOpening() && isConnected;
+    }
+
+    /**
+     * Closes this suspected link if the node's address accepts no second connection, unless that has just been tested.
+     * Unlike a ping, the test does not wait behind an upload, so it tells a cut path from a slow one.
+     */
+    void testPath() {
+        if (loop.now < nextPathTestAt) {
+            return;
+        }
+        nextPathTestAt = loop.now + PATH_TEST_TIMEOUT_MILLIS * Clock.MILLISECOND;
+        SocketChannel tested = socket;
+        long startTime = loop.now;
+        loop.workers.io.execute(() -> {
+            try (Socket second = new Socket(Proxy.NO_PROXY)) {
+                second.connect(tested.getRemoteAddress(), PATH_TEST_TIMEOUT_MILLIS);
+            } catch (SocketTimeoutException | NoRouteToHostException e) {
+                loop.execute(() -> {
+                    if (socket == tested && peer.getHeardAt() < startTime) {
+                        failWith(e);
+                    }
+                });
+            } catch (IOException e) {
+                // A refusal has crossed the path, and a local error says nothing about it.
+                System.getLogger(TcpLink.class.getName()).log(System.Logger.Level.DEBUG, "the test of a path has failed", e);
+            }
+        });
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,9 +60,119 @@ class PathTest extends ClusterTestBase {
             waitUntil(() -> put.isDone() || isResent.call());
             assertFalse(isResent.call(), "the put has gone to a second node during its upload, expected one attempt");
             assertTrue(put.join() > 0);
+            distant.put(key, "x").join(); // It follows any repetition on the same connection.
+            long sentBytes = relays.stream().mapToLong(relay -> relay.sentBytes.get()).sum();
+            assertTrue(sentBytes < 1_500_000, "the client has sent " + sentBytes + " bytes, expected one attempt");
         } finally {
             relays.forEach(SlowRelay::close);
         }
+    }
+
+    /** The node answers the pings behind an upload just before it commits that. */
+    @Test
+    void firstAnsweredPingDoesNotRepeatALargePut() throws Exception {
+        String owner = cluster.findOwnerAddress(key);
+        SlowRelay path = new SlowRelay(owner, 0);
+        try (Client distant = Client.builder(path.address).tlsDirectory(cluster.adminDirectory).tcpOnly().build()) {
+            Engine engine = distant.engine;
+            callOnLoop(distant, () -> engine.pool.peers.put(owner, engine.pool.getPeer(path.address)));
+            distant.put(key, "x").join();
+            Call put = new Call(new Request(Operation.PUT, key).setValue(new byte[1_000_000]), Clock.NEVER, ended -> { });
+            engine.loop.execute(() -> engine.start(put));
+            waitUntil(() -> callOnLoop(distant, () -> put.attemptCount > 0 && engine.loop.now - put.dueAt > Clock.SECOND));
+            long confirmedAt = callOnLoop(distant, () -> {
+                put.link.markHeard();
+                put.link.confirmedAt = engine.loop.now;
+                return engine.loop.now;
+            });
+            waitUntil(() -> callOnLoop(distant, () -> engine.loop.now - confirmedAt > Clock.SECOND / 2));
+            assertEquals(1, callOnLoop(distant, () -> put.attemptCount));
+        } finally {
+            path.close();
+        }
+    }
+
+    @Test
+    void largePutUsesARelayIfThePathToItsOwnerIsCut() throws Exception {
+        String owner = cluster.findOwnerAddress(key);
+        SlowRelay path = new SlowRelay(owner, 0);
+        String others = String.join(",", Stream.of(cluster.endpoints.split(",")).filter(node -> !node.equals(owner)).toList());
+        try (Client distant = Client.builder(others + "," + path.address).tlsDirectory(cluster.adminDirectory).tcpOnly().build()) {
+            callOnLoop(distant, () -> distant.engine.pool.peers.put(owner, distant.engine.pool.getPeer(path.address)));
+            distant.put(key, "x").join();
+            path.cutPath();
+            assertTrue(distant.withTimeout(SYMPTOM_TIMEOUT).put(key, new byte[1_000_000]).join() > 0);
+        } finally {
+            path.close();
+        }
+    }
+
+    /** An earlier outage leaves such sessions, and marks their nodes as busy. */
+    @Test
+    void sessionsWithCutNodesDoNotDelayTheSearchForARelay() throws Exception {
+        String endpoint = cluster.findOwnerAddress(key);
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        SocketAddress node = new InetSocketAddress(loopback, Integer.parseInt(endpoint.split(":")[1]));
+        List<DatagramSocket> fronts = new ArrayList<>();
+        try (Client distant = Client.builder(endpoint).tlsDirectory(cluster.adminDirectory).build();
+                DatagramSocket sink = new DatagramSocket(0, loopback)) {
+            Pool pool = distant.engine.pool;
+            Route route = readKey(distant).route;
+            AtomicReference<SocketAddress> destination = new AtomicReference<>(node);
+            List<Peer> peers = new ArrayList<>();
+            for (int index = 0; index < 14; index++) {
+                DatagramSocket front = new DatagramSocket(0, loopback);
+                fronts.add(front);
+                AtomicReference<SocketAddress> clientAddress = new AtomicReference<>();
+                forwardPackets(front, front, source -> {
+                    if (source.equals(node)) {
+                        return clientAddress.get();
+                    }
+                    clientAddress.set(source);
+                    return destination.get();
+                });
+                peers.add(callOnLoop(distant, () -> pool.getPeer("127.0.0.1:" + front.getLocalPort())));
+            }
+            waitUntil(() -> callOnLoop(distant, () -> {
+                peers.forEach(peer -> peer.datagrams.open());
+                return peers.stream().allMatch(peer -> peer.datagrams.isUsable());
+            }));
+            destination.set(sink.getLocalSocketAddress());
+            callOnLoop(distant, () -> {
+                route.members.forEach(Peer::closeLinks);
+                peers.forEach(Peer::markBusy);
+                route.members = peers.subList(0, 3);
+                return null;
+            });
+            assertTrue(distant.withTimeout(SYMPTOM_TIMEOUT).get(key).join().isEmpty());
+        } finally {
+            fronts.forEach(DatagramSocket::close);
+        }
+    }
+
+    @Test
+    void silenceOverUdpCausesAnEarlierDialWithoutCongestion() {
+        client.get(key).join();
+        List<Boolean> dialStates = callOnLoop(client, () -> Stream.of(Clock.NEVER, 0L).map(congestedUntil -> {
+            Pool pool = client.engine.pool;
+            Peer peer = new Peer(pool, cluster.endpoints.split(",")[0]);
+            pool.tickets.recordJoin();
+            pool.tickets.recordPacket();
+            pool.budget.congestedUntil = congestedUntil;
+            peer.open(pool.loop.now - 3 * Clock.SECOND, 5 * Clock.SECOND);
+            boolean isDialing = peer.connection.isOpening();
+            peer.closeLinks();
+            return isDialing;
+        }).toList());
+        assertEquals(List.of(false, true), dialStates);
+    }
+
+    /** The response can have waited for a paused client. */
+    @Test
+    void ageOfASeenVersionCountsFromItsRequest() {
+        Call call = readKey(client);
+        assertTrue(call.route.seenVersion > 0);
+        assertTrue(call.route.seenAt <= call.dueAt, "seenAt is " + (call.route.seenAt - call.dueAt) + " ns after the request");
     }
 
     @Test
@@ -117,6 +228,15 @@ class PathTest extends ClusterTestBase {
                 return peer.datagrams.isUsable();
             }));
         }
+    }
+
+    /** Writes key, deletes it, and returns the ended call of a read. */
+    private Call readKey(Client reader) {
+        otherClient.put(key, "x").join();
+        otherClient.delete(key).join();
+        CompletableFuture<Call> result = new CompletableFuture<>();
+        reader.engine.loop.execute(() -> reader.engine.start(new Call(new Request(Operation.GET, key), Clock.NEVER, result::complete)));
+        return result.join();
     }
 
     private static void forwardPackets(DatagramSocket input, DatagramSocket output, UnaryOperator<SocketAddress> findDestination) {

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -18,6 +19,7 @@ final class SlowRelay {
     final AtomicLong sentBytes = new AtomicLong();
     private final List<Socket> silentSockets = new ArrayList<>();
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private volatile boolean isCut;
 
     /** It accepts the first silentCount connections, and then neither reads nor closes them. */
     SlowRelay(String nodeAddress, int silentCount) throws IOException {
@@ -26,13 +28,26 @@ final class SlowRelay {
             for (int count = 0; count < silentCount; count++) {
                 silentSockets.add(listener.accept());
             }
-            while (true) {
+            while (!isCut) {
                 Socket client = listener.accept();
                 Socket node = new Socket(InetAddress.getLoopbackAddress(), Integer.parseInt(nodeAddress.split(":")[1]));
                 startThread(() -> node.getInputStream().transferTo(client.getOutputStream()));
                 startThread(() -> copyRequests(client, node));
             }
+            return null;
         });
+    }
+
+    /** Drops all further requests, and fills the listener's backlog, so that the kernel drops SYN packets too. */
+    void cutPath() throws IOException {
+        isCut = true;
+        while (true) {
+            try (Socket queued = new Socket()) {
+                queued.connect(listener.getLocalSocketAddress(), 200);
+            } catch (SocketTimeoutException e) {
+                return;
+            }
+        }
     }
 
     void close() {
@@ -48,7 +63,7 @@ final class SlowRelay {
             byte[] buffer = new byte[2000];
             int count = client.getInputStream().read(buffer);
             while (count > 0 && !listener.isClosed()) {
-                node.getOutputStream().write(buffer, 0, count);
+                node.getOutputStream().write(buffer, 0, isCut ? 0 : count);
                 sentBytes.addAndGet(count);
                 Thread.sleep(20);
                 count = client.getInputStream().read(buffer);
