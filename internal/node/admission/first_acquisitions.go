@@ -19,6 +19,7 @@ func isFirstAcquisition(request *api.Request) bool {
 // no slot, because it goes on with renewals. In a cold start, such slots would pause all readers while the link is idle.
 // See journal/cold-start.md.
 func (p *packetSchedule[Source]) SchedulePause(source Source, request *api.Request, response *api.Response, now time.Duration) time.Duration {
+	p.trackReads(request.IsWrite(), now)
 	if isFirstAcquisition(request) && response.Status == api.Status_STATUS_OK && response.Token != 0 {
 		if source != p.lastSource {
 			p.lastSource, p.batchCount = source, p.batchCount+1

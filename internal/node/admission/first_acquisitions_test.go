@@ -22,7 +22,7 @@ func TestOnlyTheGrantsOfNewClientsReserveNoSlot(t *testing.T) {
 		"old client":  {&api.Request{Operation: acquire, Sequence: maxNewClientSequence + 1}, granted, time.Second},
 		"read":        {&api.Request{Operation: api.Operation_OPERATION_GET}, granted, time.Second},
 	} {
-		schedule := packetSchedule[int]{rateLimit: rateLimit}
+		schedule := packetSchedule[int]{rateLimit: rateLimit, readAt: time.Second}
 		var pause time.Duration
 		for client := range clientCount {
 			pause = schedule.SchedulePause(client+1, test.request, test.response, time.Second)

@@ -24,6 +24,8 @@ const (
 	steadyIntervalCount = 50
 	// rateGain is the limit's largest increase within one pause. The largest decrease is three times as large.
 	rateGain = 0.08
+	// maxReadGap is the time without a read after which a limit ends. Only reads measure the network, so nothing else would raise it.
+	maxReadGap = 250 * time.Millisecond
 	// newClientBatchCount is the number of batches that cost as many packets as a client's first connections.
 	newClientBatchCount = 6
 )
@@ -50,6 +52,8 @@ type packetSchedule[Source comparable] struct {
 	rate, peakRate, rateLimit float64
 	// The reservations of batches end at reservedUntil, and those of new clients at newClientsUntil.
 	reservedUntil, newClientsUntil time.Duration
+	// readAt is the last arrival or confirmation of a read.
+	readAt time.Duration
 	// lastSource has sent the last request. Consecutive requests of one source are a batch.
 	lastSource Source
 }
@@ -59,6 +63,7 @@ func (p *packetSchedule[Source]) ObserveRoundTrip(now, roundTrip, queueDelay tim
 	if p.startedAt == 0 {
 		p.startedAt, p.minRoundTrip, p.baseRoundTrip = now, roundTrip, roundTrip
 	}
+	p.readAt = now // A write that changes nothing is confirmed like a read.
 	p.minRoundTrip, p.roundTripSum, p.roundTripCount = min(p.minRoundTrip, roundTrip), p.roundTripSum+roundTrip, p.roundTripCount+1
 	elapsed := now - p.startedAt
 	if elapsed < controlInterval {
@@ -102,6 +107,15 @@ func (p *packetSchedule[Source]) adoptSteadyRoundTrip(meanRoundTrip time.Duratio
 		p.minSteady, p.maxSteady, p.steadyCount = p.minRoundTrip, p.minRoundTrip, 0
 	} else if p.steadyCount++; p.steadyCount == steadyIntervalCount {
 		p.baseRoundTrip, p.recentDelay, p.reservedUntil = p.minSteady, 0, 0
+	}
+}
+
+// trackReads ends the limit if only writes have arrived for maxReadGap. See journal/bugs/pause-outlasts-reads.md.
+func (p *packetSchedule[Source]) trackReads(isWrite bool, now time.Duration) {
+	if !isWrite {
+		p.readAt = now
+	} else if now-p.readAt > maxReadGap {
+		p.rateLimit, p.reservedUntil = 0, 0
 	}
 }
 

@@ -3,6 +3,8 @@ package admission
 import (
 	"testing"
 	"time"
+
+	"github.com/epochkv/epochkv/api"
 )
 
 // newReadLoad returns a function that admits reads for duration, each confirmed after roundTrip, and returns the last pause.
@@ -60,5 +62,26 @@ func TestPacketPauseEndsWithTheNetworkDelay(t *testing.T) {
 	}
 	if pause := readFor(10*time.Second, time.Millisecond); pause.Milliseconds() > 0 {
 		t.Errorf("the pause 10 s after the network's delay is %v, expected none", pause)
+	}
+}
+
+// Reads that arrive and get no confirmation show a stalled network, so they keep the limit.
+func TestPacketPauseEndsIfOnlyWritesFollowASlowRead(t *testing.T) {
+	const period = time.Millisecond
+	for operation, expectedPause := range map[api.Operation]time.Duration{api.Operation_OPERATION_PUT: 0, api.Operation_OPERATION_GET: api.MaxPause} {
+		var schedule packetSchedule[int]
+		now := time.Second
+		for _, roundTrip := range []time.Duration{time.Millisecond, time.Millisecond, 2 * targetNetworkDelay} {
+			now += controlInterval
+			schedule.ObserveRoundTrip(now, roundTrip, 0)
+		}
+		var pause time.Duration
+		for source := range int(time.Second / period) {
+			now += period
+			pause = schedule.SchedulePause(source, &api.Request{Operation: operation}, &api.Response{}, now)
+		}
+		if pause != expectedPause {
+			t.Errorf("the pause after 1 s of %v is %v, expected %v", operation, pause, expectedPause)
+		}
 	}
 }
