@@ -106,6 +106,13 @@ type HeartbeatHandler interface {
 	HandleHeartbeat(payload []byte)
 }
 
+// ReplacementObserver is a Process that learns when a ChannelMain link moves to a new connection without a failure.
+type ReplacementObserver interface {
+	// HandleLinkReplacement precedes the first message on the new connection to address. That can pass earlier ones.
+	// It must send nothing.
+	HandleLinkReplacement(address string)
+}
+
 // Prefetcher is a FrameHandler that handles requests faster if it sees a few dozen of them first.
 type Prefetcher interface {
 	// PrefetchRequests announces the payloads of the next calls of HandleRequest. It changes no behavior.

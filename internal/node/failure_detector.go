@@ -112,6 +112,13 @@ func (d *failureDetector) handleLinkFailure(address string) {
 	}
 }
 
+// HandleLinkReplacement implements host.ReplacementObserver. The previous connection may have stalled on a large packet.
+func (n *Node) HandleLinkReplacement(address string) {
+	for _, p := range n.peers.detector.shared {
+		p.needsPadding = p.needsPadding || p.address == address
+	}
+}
+
 func (d *failureDetector) tick(now time.Duration) {
 	pause := max(now-d.tickedAt-maxTickGap, 0)
 	d.tickedAt = now

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestStarvedNodeCountsOnlyTheTimeInWhichItRan(t *testing.T) {
@@ -27,23 +26,34 @@ func TestStarvedNodeCountsOnlyTheTimeInWhichItRan(t *testing.T) {
 	}
 }
 
-// A host reports no failure if the peer's connection replaces the one on which the padded message has stalled.
+// A connection is ordered, so it delivers nothing after a large message. Each replacement starts with an empty queue.
 func TestPeerStaysUnreachableIfItsPaddedMessageIsLostWithAReplacedConnection(t *testing.T) {
 	const maxPacketBytes = 1400
-	issue, c := xfail.Mark(t), newCluster(t)
+	c := newCluster(t)
 	owner, replica := c.machines[0], c.machines[1]
 	owner.run(func() { owner.process.HandleLinkFailure(replica.name) })
 	if count := owner.node.GetStats().UnreachablePeerCount; count != 1 {
 		t.Fatalf("%d peers are unreachable after the link's failure, expected 1", count)
 	}
-	for end := c.now + settleDuration; c.now < end; c.now += host.TickInterval {
-		for _, m := range c.machines {
-			m.run(m.process.Tick)
+	for _, dropsLargePackets := range []bool{true, true, true, false} {
+		isStalled := false
+		for end := c.now + time.Second; c.now < end; c.now += host.TickInterval {
+			for _, m := range c.machines {
+				m.run(m.process.Tick)
+			}
+			c.deliver(func(sent message) bool {
+				isOnLink := sent.from == owner.name && sent.to == replica.name
+				isStalled = isStalled || isOnLink && dropsLargePackets && len(sent.payload) > maxPacketBytes
+				return sent.to != controllerName && (!isOnLink || !isStalled)
+			})
+			c.inFlight = nil
+			if dropsLargePackets && owner.node.GetStats().UnreachablePeerCount == 0 {
+				t.Fatalf("%s is reachable although no message above %d bytes has passed", replica.name, maxPacketBytes)
+			}
 		}
-		c.deliver(func(sent message) bool { return sent.to != controllerName && len(sent.payload) <= maxPacketBytes })
-		c.inFlight = nil
+		owner.run(func() { owner.node.HandleLinkReplacement(replica.name) })
 	}
-	if count := owner.node.GetStats().UnreachablePeerCount; count == 0 {
-		issue.Errorf("%s is reachable although no message above %d bytes has passed", replica.name, maxPacketBytes)
+	if count := owner.node.GetStats().UnreachablePeerCount; count != 0 {
+		t.Errorf("%d peers are unreachable after the fault's end, expected none", count)
 	}
 }

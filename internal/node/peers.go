@@ -35,7 +35,7 @@ type peer struct {
 	// echoedRound is the highest round that the peer has echoed, at echoedAt.
 	echoedRound      uint64
 	echoedAt, sentAt time.Duration
-	// needsPadding is set from a failure of the link until the next message.
+	// needsPadding is set from a failure or replacement of the link's connection until the next message.
 	needsPadding bool
 	timer        roundTripTimer
 	fetchWindow  fetchWindow

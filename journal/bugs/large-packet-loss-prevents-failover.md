@@ -25,13 +25,14 @@ Two other designs were rejected by reasoning, and not built:
 - An owner that reports a fault when it has committed nothing for seconds. An overload looks the same, and load alone must change no owner.
 
 The padding costs 9 KiB for each failed connection, and no format changes: 0.4.0 ignores the field. It is sent once, not until its echo, because a congested link carries thousands of messages in a round trip.
-If the peer's connection replaces the one with the padding, the next stall repeats it.
 
-**That case is open.** An independent test, by a model, began the fault on the owner's two links 1 to 8 s apart, and no put succeeded for 15 to over 30 s in 4 of 6 runs.
-A second after each failure, the shared connection replaces the one with the padding, which is no link failure, so small heartbeats pass. Each link is then reachable for 3 s and unreachable for 0.1 to 0.3 s,
-and the failover needs both at once. The untried remedy is to pad the first message of each new connection until one has been echoed.
-`TestPeerStaysUnreachableIfItsPaddedMessageIsLostWithAReplacedConnection` is its expected failure. It loses the padded message itself, so a fix in the host needs another test.
+**At first a replacement lost the padding.** An independent test, by a model, began the fault on the owner's two links 1 to 8 s apart, and no put succeeded for 15 to over 30 s in 4 of 6 runs.
+A second after each failure, the shared connection replaces the one with the padding, which is no link failure, so small heartbeats passed. Each link was then reachable for 3 s and unreachable for 0.1 to 0.3 s,
+and the failover needs both at once. The host now reports each replacement before the new connection's first message, which is padded too. The same test then waited for 3 s in three of three runs.
+
+Padding every message to an unreachable peer would have needed no change of the host. But a congested peer can be unreachable too, and is sent thousands.
 
 ## Test
 
 `TestOwnerWhoseLinksDropLargePacketsIsReplaced`, for which the simulator's links can stall on a large message. The original case, on real processes, passes too.
+`TestPeerStaysUnreachableIfItsPaddedMessageIsLostWithAReplacedConnection` and `TestTwoServersMoveToOneConnectionWithoutAFailure` cover the replacement.

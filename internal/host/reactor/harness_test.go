@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,7 +29,9 @@ type echoProcess struct {
 	host         host.Host
 	messages     chan string
 	linkFailures chan string
-	onShutdown   func()
+	// replacementCount counts the calls of HandleLinkReplacement.
+	replacementCount atomic.Int64
+	onShutdown       func()
 	// requestCount counts the requests since the last Flush.
 	requestCount, maxRequestCount int
 	totalRequestCount             int
@@ -64,6 +67,7 @@ func (p *echoProcess) HandleRequest(connection host.Connection, caller host.Call
 }
 
 func (p *echoProcess) HandleLinkFailure(address string) { p.linkFailures <- address }
+func (p *echoProcess) HandleLinkReplacement(string)     { p.replacementCount.Add(1) }
 func (p *echoProcess) GetClusterID() uint64             { return testClusterID }
 func (p *echoProcess) Tick()                            {}
 func (p *echoProcess) Flush()                           { p.requestCount = 0 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
@@ -103,7 +104,7 @@ func (c *linkConnection) isGreeted() bool {
 }
 
 // runLink connects output, and blocks until the link fails. It replaces a connection that has not shown that it leads
-// to the expected member, that rests on an outdated certificate, or that could be shared. The process notices no replacement.
+// to the expected member, that rests on an outdated certificate, or that could be shared. A replacement is no failure.
 func (s *Server) runLink(target *link, output *transport.Outbox) (lifetime time.Duration, _ error) {
 	current, err := s.dialLink(s.closed, target, false)
 	if err != nil {
@@ -166,14 +167,26 @@ func (s *Server) replaceConnection(ctx context.Context, target *link) *linkConne
 func (s *Server) switchOutput(target *link, connection *transport.Conn) bool {
 	output := newLinkOutbox()
 	output.Attach(connection)
-	target.mutex.Lock()
-	previous, isOpen := target.output, !s.isStopped.Load() && !target.isClosed
-	if isOpen {
-		target.output = output
+	var previous *transport.Outbox
+	isOpen := false
+	hasRun := s.Call(func() {
+		target.mutex.Lock()
+		defer target.mutex.Unlock()
+		if previous, isOpen = target.output, !s.isStopped.Load() && !target.isClosed; isOpen {
+			target.output = output
+			s.reportReplacement(target)
+		}
+	})
+	if !hasRun || !isOpen {
+		return false
 	}
-	target.mutex.Unlock()
-	if isOpen {
-		previous.Finish()
+	previous.Finish()
+	return true
+}
+
+// reportReplacement is a call of the process.
+func (s *Server) reportReplacement(target *link) {
+	if observer, isObserver := s.process.(host.ReplacementObserver); isObserver && target.channel == host.ChannelMain {
+		observer.HandleLinkReplacement(target.address)
 	}
-	return isOpen
 }

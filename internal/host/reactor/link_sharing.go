@@ -51,6 +51,7 @@ func (s *Server) runReturnLink(accepted *connection, address string) {
 			s.closeLink(previous)
 		}
 		s.links[target.linkKey], target.lastSendAt = target, s.strands[0].now
+		s.reportReplacement(target)
 	})
 	accepted.output.Transmit()
 	<-ended.Done()

@@ -58,6 +58,9 @@ func TestTwoServersMoveToOneConnectionWithoutAFailure(t *testing.T) {
 	if failureCount != 0 || connectionCount != 0 {
 		t.Errorf("%d link failures and %d connections to the dialer, expected none", failureCount, connectionCount)
 	}
+	if dialerCount, acceptorCount := dialer.replacementCount.Load(), acceptor.replacementCount.Load(); dialerCount != 1 || acceptorCount != 1 {
+		t.Errorf("the dialer has learned of %d replacements and the acceptor of %d, expected 1 each", dialerCount, acceptorCount)
+	}
 
 	dialer.kill()
 	expectValue(t, acceptor.linkFailures, dialer.address)
