@@ -50,6 +50,14 @@ func TestStallsOfOneNodeOrZoneAreNoSharedCongestion(t *testing.T) {
 	}
 }
 
+func TestStallsOfOneOtherNodeInFourDelayNoFailover(t *testing.T) {
+	c := newCluster(t, clusterShape{nodeCount: 4, rackCount: 4, partitionCount: 8})
+	owner, bystander := c.nodes[0], c.nodes[1]
+	c.congestLinks(owner, bystander)
+	c.cutFromOthers(owner)
+	owner.waitForOwnedCount(reachabilityTimeout+tickInterval, 0)
+}
+
 func TestSharedCongestionDelaysNoFailoverOfAPausedZone(t *testing.T) {
 	c := newZonedCluster(t)
 	c.congestLinks(c.nodes...)

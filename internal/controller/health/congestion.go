@@ -21,19 +21,40 @@ func (h *View) SharesCongestion(epoch *wire.EpochInfo) bool {
 // isAmidCongestion reports whether most links between the peers of n and other nodes are congested.
 func (h *View) isAmidCongestion(n *state.Node) bool {
 	// A fault of the zone or rack of n can affect most links, so those count only if no other is left.
-	var distant, near linkCount
+	var distant, near congestionSample
 	for _, peer := range h.listReportingPeers(n) {
 		for _, other := range h.listReportingPeers(peer) {
 			switch {
 			case other == n || !h.getsAnswers(peer, other):
 			case sharesFailureDomain(n, peer) || sharesFailureDomain(n, other):
-				near = near.add(h.isCongested(peer, other))
+				near.addLink(peer, other, h.isCongested(peer, other))
 			default:
-				distant = distant.add(h.isCongested(peer, other))
+				distant.addLink(peer, other, h.isCongested(peer, other))
 			}
 		}
 	}
-	return distant.isMostlyBad() || distant.total == 0 && near.isMostlyBad()
+	return distant.isShared() || distant.total == 0 && near.isShared()
+}
+
+// congestionSample counts congested links.
+type congestionSample struct {
+	linkCount
+	// commonEnds holds the nodes that are an end of every congested link.
+	commonEnds []*state.Node
+}
+
+func (s *congestionSample) addLink(a, b *state.Node, isCongested bool) {
+	if isCongested && s.bad == 0 {
+		s.commonEnds = []*state.Node{a, b}
+	} else if isCongested {
+		s.commonEnds = slices.DeleteFunc(s.commonEnds, func(end *state.Node) bool { return end != a && end != b })
+	}
+	s.linkCount = s.add(isCongested)
+}
+
+// isShared is false if the fault of one node explains the sample. In a small cluster, that node is an end of most links.
+func (s *congestionSample) isShared() bool {
+	return s.isMostlyBad() && (len(s.commonEnds) == 0 || s.bad == s.total)
 }
 
 // isCongested reports whether the link has stalled recently, or both of its ends have the delay of a saturated node.
