@@ -222,10 +222,10 @@ A read's mean of 50 ms, against 55: the generator's lag 1, the client's queue 3,
 The nodes' machines were 64% busy, of which the store took 22 points and steal time 5. They waited for the disk for 2%.
 
 - **0.4.0 lost no lease in the reconnection either.** So these machines do not show that the loss of 11,307 is fixed. Only the [packet limit on one machine](recovery-invariants.md) does.
-- **The zone's loss is worse, and was not traced.** All failures began in its first 10 s. The controller found three survivors saturated, two with queues of 2.3 s, and moved their partitions over about 10 s.
+- **The zone's loss is worse, and was [traced only later](relief-at-full-size.md).** All failures began in its first 10 s. The controller found three survivors saturated, two with queues of 2.3 s, and moved their partitions over about 10 s.
   The suspects are the new rules that keep partitions in place during congestion and a zone's absence, and the load of three nodes that had been relieved for their mean delay. But the run also followed a restart of all nodes by under a minute,
   because a time limit of ours had ended the first attempt, and that of 0.4.0 did not.
 - **The tail's ratio rose because the echo fell.** Fewer packets halved the tunnels' delay, but a read spends the gain in holds and in the client's queue, which an echo has not. What stands in the way is that trade: without the holds the packets return.
-- **The bulk load took 1.6 times as long.** We suspect the windows that now close on a link's queue, and did not trace it.
+- **The bulk load took 1.6 times as long.** We suspected the windows that now close on a link's queue, [wrongly](relief-at-full-size.md#the-bulk-load).
 
 The two clusters took 295 core-hours.

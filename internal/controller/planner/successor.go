@@ -103,9 +103,9 @@ func (s *SuccessorSelector) chooseOwner(p *state.Partition, draft *wire.EpochInf
 			state.CountIf(!report.GetHasCopy()), state.CountIf(s.mayServeDivergedCopy(p, n)),
 			state.CountIf(isBehind), state.CountIf(n == failed), state.CountIf(hasOlderEpoch), state.CountIf(s.health.GetReport(n).IsStopping),
 			state.CountIf(!report.GetIsCurrent()), state.CountIf(s.health.HasUndividedRecords(p, n)),
-			state.CountIf(s.isFull(n)), state.CountIf(report.GetAwaitsHashComparison()),
+			s.rankUtilization(n, candidates), state.CountIf(report.GetAwaitsHashComparison()),
 			state.CountIf(n.Info.Node != p.Info.Active.GetOwner()), state.CountIf(n.IsDraining),
-			state.CountFunc(draft.Members, func(id uint32) bool { return !s.health.CanAcknowledge(n, s.GetNode(id)) }), s.GetPlanning(n).OwnerCount,
+			state.CountFunc(draft.Members, func(id uint32) bool { return !s.health.CanAcknowledge(n, s.GetNode(id)) }), s.predictOwnerCount(n),
 		}
 	}
 	return slices.MinFunc(candidates, func(a, b *state.Node) int { return slices.Compare(getRank(a), getRank(b)) })
