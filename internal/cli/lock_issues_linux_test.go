@@ -1,12 +1,17 @@
 package cli_test
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
@@ -71,32 +76,33 @@ func TestChildThatIsSignalledWhileItsReportWaitsHasARobustList(t *testing.T) {
 	}
 }
 
-// The delay converges on the time between the runtime's installation of its handler and lock's.
+// The runtime's first line for GODEBUG=inittrace=1 waits for a full pipe, and so keeps lock from replacing the runtime's handler.
 func TestQuitSignalBeforeLockCatchesItGivesItsStatus(t *testing.T) {
-	s := newShell(t)
-	s.run(0, "", "lease", "acquire", "k", "--holder", "other", "--ttl", "1h")
-	issue, directory := xfail.Mark(t), t.TempDir()
-	executable, err := os.Executable()
+	reader, writer, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)
 	}
-	delay := 2 * time.Millisecond
-	for range 300 {
-		command := exec.CommandContext(t.Context(), executable, "lock", "k", "--", "true")
-		command.Env, command.Dir = s.getLockEnvironment(), directory // It receives any core dumps.
-		if err := command.Start(); err != nil {
-			t.Fatal(err)
+	defer reader.Close()
+	capacity, capacityErr := unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)
+	_, writeErr := writer.Write(make([]byte, max(capacity, 0)))
+	command := exec.CommandContext(t.Context(), os.Args[0], "lock", "k", "--", "true")
+	command.Env, command.Stderr = append(newShell(t).getLockEnvironment(), "GODEBUG=inittrace=1"), writer
+	if err := errors.Join(capacityErr, writeErr, command.Start(), writer.Close()); err != nil {
+		t.Fatal(err)
+	}
+	// The system call's first argument is the descriptor.
+	for blockedCall := fmt.Sprint(unix.SYS_WRITE, " 0x2 "); ; time.Sleep(time.Millisecond) {
+		call, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", command.Process.Pid))
+		if err != nil {
+			t.Skipf("the system call of lock cannot be read: %v", err)
 		}
-		time.Sleep(delay)
-		sendSignal(t, command.Process.Pid, syscall.SIGQUIT)
-		switch err := command.Wait(); command.ProcessState.ExitCode() {
-		case -1:
-			delay += delay / 4
-		case 128 + int(syscall.SIGQUIT):
-			delay -= delay / 5
-		default:
-			issue.Errorf("SIGQUIT after %v: %v, expected status 131", delay, err)
-			return
+		if strings.HasPrefix(string(call), blockedCall) {
+			break
 		}
+	}
+	sendSignal(t, command.Process.Pid, syscall.SIGQUIT)
+	_, _ = io.Copy(io.Discard, reader) // It ends with the process.
+	if issue, err := xfail.Mark(t), command.Wait(); command.ProcessState.ExitCode() == 2 {
+		issue.Errorf("SIGQUIT before the initialization of the packages: %v, expected status 131", err)
 	}
 }

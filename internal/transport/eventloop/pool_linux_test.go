@@ -21,8 +21,7 @@ func TestActiveThreadsFollowTheLoad(t *testing.T) {
 	const loopCount = 4
 	pace := &Pace{MaxInterval: time.Millisecond}
 	pace.interval.Store(int64(pace.MaxInterval))
-	// After an expiry of the pace, the threads would wait for input, of which this test has none.
-	pace.expiresAt.Store(int64(readClock() + time.Hour))
+	keepPace(t, pace)
 	var isBusy atomic.Bool
 	shares := make(chan Share, 1)
 	divided, common, err := NewPollerPool(PollerConfig{LoopCount: loopCount, Pace: pace, RunWork: func(share Share) bool {
@@ -45,6 +44,9 @@ func TestActiveThreadsFollowTheLoad(t *testing.T) {
 		for timeout, actual := time.After(deliveryTimeout), (Share{}); actual != expected; {
 			select {
 			case actual = <-shares:
+			case <-time.After(countingPeriod):
+				// While a late keepPace lets the pace expire, the threads start to wait for input, of which this test has none.
+				divided.Wake(0)
 			case <-timeout:
 				t.Fatalf("the last share was %v, expected %v", actual, expected)
 			}
