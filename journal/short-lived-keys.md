@@ -28,6 +28,16 @@ and one of over 9 minutes is a cold start for all.
 
 A joined connection ends with its ticket, so a Go client's watches and lock waiters move to a new connection every few minutes, and a large upload that is in flight then starts again.
 
+## On real processes
+
+One run of 28 minutes had four nodes with TLS, 400 workers with 2,000 leases, two `lock` commands with a TTL of 5 s and two watches. Half of the clients were those of 0.4.0.
+It began with a rolling upgrade from 0.4.0, and the only controller member was killed after 12 minutes. No call failed, no lease ended, the watches missed no event, and both histories passed.
+After the upgrade, the nodes together made 15 to 48 handshakes in each 30 s, with no peak at the end of the old key or of the controller. The longest wait of a call was 0.63 s.
+
+A build with tickets of 20 s and a key every 6 s ran for 100 s. A Java client kept its lease of 3 s and got all 2,838 events. Six Go waiters kept their order, and writes of 30 to 60 KB had no failure.
+
+Only the simulator's test presents a forged ticket. Not checked: 130,000 clients, blocked UDP with these lifetimes on real processes, and groups of nodes that are cut from each other for minutes.
+
 ## Details that took thought
 
 - **The upgrade.** At the change to version 5, the whole fleet holds tickets of 12 hours under one key. Dropping that key after 10 minutes would end them together.
