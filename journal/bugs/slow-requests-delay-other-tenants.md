@@ -44,3 +44,16 @@ The watches gained nothing: about a quarter of their time is the check of their 
 
 A mean is shared by all tenants, so during a flood of counts another namespace's light reads get as many turns as the counts, and no more, as before.
 The first requests of a flood still have the earlier mean. With 16 event loops, the slowest renewal beside the counts took 0.6 s.
+
+The versions alternated on a shared machine, with two cores for each node:
+
+| Load | Before | After |
+|---|---|---|
+| 300,000 reads and renewals a second: CPU time for each, µs | 11.1, 13.5, 12.5 | 11.3, 12.9, 12.4 |
+| 10,000 updates a second through etcd's API: p99, ms | 22, 13, 19, 10, 18 | 300, 12, 17, 12, 9 |
+| Its highest rate, six runs each | 22,800 to 24,600; mean 23,700 | 22,200 to 23,800; mean 23,100 |
+| A backup of 200,000 records, all on two cores, s | 1.35, 1.24 | 1.29, 1.22 |
+
+So a saturated etcd listener may serve 3% less. The 300 ms are unexplained; the old version had one such run in the first row.
+We guessed that the light calls of namespaces were being charged, but leaving 32 µs free instead of 8 gained nothing (22,200 to 23,100).
+A thread that is preempted during a request also raises the mean. A quantile would not show that, and was not tried.
