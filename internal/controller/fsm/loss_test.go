@@ -19,6 +19,24 @@ func TestLossOfACutOwnerNeedsForceBesideAnEmptyDisk(t *testing.T) {
 	c.expectRejection(newRemoval(owner, true, false), "--force")
 }
 
+func TestNodeThatStillReportsIsNotLost(t *testing.T) {
+	for name, impair := range map[string]func(*modelNode){
+		"stalled disk":             func(n *modelNode) { n.isStalled = true },
+		"no message of the leader": func(n *modelNode) { n.dropsInbound = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSinglePartitionCluster(t, 4)
+			_, owner, _, _ := c.getMembers()
+			impair(owner)
+			c.run(5 * time.Second)
+			c.expectRejection(newRemoval(owner, true, true), "is up")
+			owner.kill()
+			c.run(3 * time.Second)
+			c.mustCall(newRemoval(owner, true, false))
+		})
+	}
+}
+
 func TestLossOfAReplicaNeedsForceWhileAnEmptyDiskIsRefilled(t *testing.T) {
 	c := newSinglePartitionCluster(t, 3)
 	_, _, emptied, failed := c.getMembers()

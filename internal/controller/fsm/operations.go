@@ -242,7 +242,7 @@ func (a *adminHandler) checkLosable(n *state.Node, isForced bool) error {
 	if isAwaited(n) {
 		return planner.ErrNotYet
 	}
-	if a.health.CanLead(n) && !a.health.IsReportedUnreachable(n) {
+	if a.health.HasRecentReport(n) && !a.health.IsReportedUnreachable(n) {
 		return fmt.Errorf("node %q is up, so it is not lost: remove it without --lost, or stop it first", n.Info.Name)
 	}
 	if isForced {
