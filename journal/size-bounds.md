@@ -6,6 +6,9 @@ Each feature of 0.4.0 bounded a count or an estimate, and no exit enforced a siz
 So one wrong estimate [crashed each owner in turn](bugs/mass-expiry-crashes-owners.md), or [stopped a partition](bugs/mass-expiry-stops-partition.md) for all tenants.
 The property tests had values of at most 100 bytes, and the simulator had no limit on frames.
 
+`TestEntriesAndResponsesStayBoundedAtTheLimits`, copied unchanged into the tree of release 0.4.0 (`403bccfe`), fails there in 15 of its 37 cases, in every step but `values`.
+It reports entries of up to 26.7 MB and responses of up to 34.6 MB.
+
 ## The bounds
 
 | Product | Where it stops | Largest size | What resumes it |
