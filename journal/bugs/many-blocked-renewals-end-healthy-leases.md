@@ -15,11 +15,25 @@ Each blocked renewal held one of the tenant's 16,384 calls in the gateway's pool
 
 ## Fix
 
-**Open.** A rejection would have to apply only while other partitions answer that gateway. That was not tried.
+Beyond 8,192 unfinished renewals, a partition that has answered none for 1 s gets one new renewal a second. Its others fail at once with `UNAVAILABLE`.
+That is the answer of a renewal that times out unsent, so a caller leaves an isolated gateway as it did before. The first attempt, below, answered `OVERLOADED`.
+
+The gateway's own count had a second cause: a batch held a call for each element until its last one ended. After 250 ms, its finished renewals now count as an eighth each.
+
+| Option | Objection, on paper |
+|---|---|
+| Reject only while other partitions answer | Their renewals may be rare, and a full pool lets none through to show that they answer. |
+| End the oldest stalled renewal | Its outcome is unknown and needs a resolution, and immediate retries keep the pool full. |
 
 ## Test
 
-`TestStalledPartitionLeavesAProxyRoomForOtherRenewals` is an expected failure.
+`TestStalledPartitionLeavesAProxyRoomForOtherRenewals`, `TestOnlyAProxysRenewalsOfAStalledPartitionAreRejected`, `TestBatchesWithOneStalledRenewalLeaveRoomForOthers`.
+The runs with real processes were not repeated: their Python client now uses the native protocol.
+
+## Cost
+
+In a failover with over 8,192 unfinished renewals at one gateway, some get `UNAVAILABLE` instead of waiting.
+The pool is still finite: a tenant fills it with over 65,000 leases in batches that all wait, or with over 8,192 stalled renewals within one second.
 
 ## What failed
 

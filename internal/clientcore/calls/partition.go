@@ -25,7 +25,8 @@ type partition struct {
 	// retries holds the rejected calls that wait for the retry budget.
 	retries scheduler.Heap[*Call]
 	// retriedAt is the time at which the budget last released one of them, or 0 if an outcome has followed.
-	retriedAt time.Duration
+	retriedAt    time.Duration
+	renewalStall renewalStall
 }
 
 // getPartition returns nil if route is nil.

@@ -94,6 +94,9 @@ func (e *Engine) handleOutcome(call *Call, response *api.Response, now time.Dura
 		return
 	}
 	route.retriedAt = 0
+	if call.isRenewal {
+		route.renewalStall = renewalStall{}
+	}
 	route.RecordReadReplicas(call.Request, response, now)
 	e.addOutcomeTokens(call)
 	if call.Request.WaitMs == 0 {

@@ -21,6 +21,8 @@ const (
 	// maxSizeWait bounds the time for which a batch's large values wait for the sizes of its others, which an
 	// unavailable partition does not tell.
 	maxSizeWait = 250 * time.Millisecond
+	// resultsPerCall is the number of a delayed batch's finished renewals that count as one call. They have no goroutine.
+	resultsPerCall = 8
 )
 
 func (s *service) BatchGet(ctx context.Context, request *api.BatchGetRequest) (*api.BatchResponse, error) {
@@ -41,6 +43,8 @@ type batch struct {
 	pool    *callPool
 	// isRetry is set for a batch of writes that gRPC has repeated.
 	isRetry bool
+	// reservedCount is the batch's part of pool.calls.
+	reservedCount atomic.Int64
 	// valueBytes is the size of all values that are known. They count toward pool.
 	valueBytes atomic.Int64
 	// sized is closed by markSized, once unsizedCount is 0 or maxSizeWait has passed.
@@ -53,12 +57,13 @@ type batch struct {
 // large value if their sum exceeds a limit. Only reads return values, so a batch of writes never fails as a whole once
 // it has started.
 func (s *service) runBatch(ctx context.Context, pool *callPool, count int, getCall func(index int) (keyCall, string)) (*api.BatchResponse, error) {
-	release, err := reserve(ctx, &pool.calls, count)
-	if err != nil {
-		return nil, err
+	name := getSenderName(ctx)
+	if err := pool.calls.Acquire(name, int64(count)); err != nil {
+		return nil, newOverloadedError(err)
 	}
-	defer release()
 	b := &batch{service: s, pool: pool, sized: make(chan struct{})}
+	b.reservedCount.Store(int64(count))
+	defer func() { pool.calls.Release(name, b.reservedCount.Swap(0)) }()
 	b.isRetry = pool == s.pools.renewals && isRetriedWrite(ctx, api.Store_BatchRenew_FullMethodName)
 	b.markSized = sync.OnceFunc(func() { close(b.sized) })
 	b.unsizedCount.Store(int64(count))
@@ -78,11 +83,23 @@ func (s *service) runBatch(ctx context.Context, pool *callPool, count int, getCa
 			return err
 		})
 	}
-	defer time.AfterFunc(maxSizeWait, b.markSized).Stop()
+	defer time.AfterFunc(maxSizeWait, func() {
+		if b.markSized(); pool == s.pools.renewals {
+			b.releaseFinished(name, int64(count))
+		}
+	}).Stop()
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	return &api.BatchResponse{Results: results}, nil
+}
+
+// releaseFinished keeps one stalled renewal from holding the calls of all count elements of its batch.
+func (b *batch) releaseFinished(senderName string, count int64) {
+	finishedCount := count - b.unsizedCount.Load()
+	if releasedCount := finishedCount - finishedCount/resultsPerCall; b.reservedCount.CompareAndSwap(count, count-releasedCount) {
+		b.pool.calls.Release(senderName, releasedCount)
+	}
 }
 
 // runElement returns an error only if the whole batch fails.
