@@ -77,7 +77,7 @@ func New(config Config) *Gateway {
 	g.cluster.getCluster = config.GetCluster
 	g.service = &service{
 		backend: config.Backend, stopping: config.Stopping, pools: g.pools, buffers: config.Buffers, lists: newListQueue(),
-		fetching: semaphore.NewWeighted(maxFetchingBytes), cluster: &g.cluster,
+		fetching: semaphore.NewWeighted(maxFetchingBytes), sending: semaphore.NewWeighted(maxSendingBytes), cluster: &g.cluster,
 	}
 	return g
 }

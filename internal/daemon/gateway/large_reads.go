@@ -34,6 +34,9 @@ func (c *keyCall) limitValue() {
 
 // sendRequest sends request, and fetches a value that its response omits.
 func (s *service) sendRequest(ctx context.Context, request *api.Request) (*api.Response, error) {
+	if byteCount := getLargeWriteBytes(request); byteCount > 0 && request.IsWrite() {
+		return s.sendLargeWrite(ctx, request, byteCount)
+	}
 	response, err := s.backend.TryDo(ctx, request)
 	if response.GetOmittedValueBytes() != 0 {
 		return s.fetchValue(ctx, request, response)

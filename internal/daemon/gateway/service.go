@@ -25,8 +25,8 @@ type service struct {
 	buffers      *limiter.Buffers
 	lists        *listQueue
 	cluster      *clusterChecker
-	// fetching counts toward maxFetchingBytes.
-	fetching *semaphore.Weighted
+	// fetching counts toward maxFetchingBytes, and sending toward maxSendingBytes.
+	fetching, sending *semaphore.Weighted
 }
 
 // keyedMessage is a message that names a key.
