@@ -38,7 +38,7 @@ func createNamespace(t *testing.T, store fanout.Requester, name string) *namespa
 
 func listNamespaceKeys(t *testing.T, handle *namespace.Handle) *wire.OperationResult {
 	result := &wire.OperationResult{Remainder: &wire.NamespaceScan{Keys: &wire.KeyRange{End: []byte{0}}, Limit: math.MaxInt64}}
-	check(t, handle.CompleteScans(t.Context(), result, func(int) error { return nil }))
+	check(t, handle.CompleteScans(t.Context(), result, func(int, int) error { return nil }))
 	return result
 }
 

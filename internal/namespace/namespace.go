@@ -167,18 +167,22 @@ func (h *Handle) Scan(ctx context.Context, scan *wire.NamespaceScan) (*wire.Oper
 	return result.Transaction.Results[0], nil
 }
 
-// CompleteScans reads the remainders in result and in its descendants. It calls reserve with the size of each page.
-func (h *Handle) CompleteScans(ctx context.Context, result *wire.OperationResult, reserve func(byteCount int) error) error {
+// CompleteScans reads the remainders in result and in its descendants. It calls reserve with the size and the number of keys of each page.
+func (h *Handle) CompleteScans(ctx context.Context, result *wire.OperationResult, reserve func(byteCount, keyCount int) error) error {
 	for incomplete := appendIncomplete(nil, result); len(incomplete) > 0; {
 		batch, transaction := incomplete[:min(len(incomplete), maxRemainderCount)], new(wire.NamespaceTransaction)
 		for _, scanned := range batch {
 			transaction.Success = append(transaction.Success, &wire.NamespaceOperation{Scan: scanned.Remainder})
 		}
 		pages, err := h.Read(ctx, &wire.NamespaceRead{Transaction: transaction})
-		if err == nil {
-			err = reserve(pages.SizeVT())
-		}
 		if err != nil {
+			return err
+		}
+		keyCount := 0
+		for _, page := range pages.Transaction.Results {
+			keyCount += len(page.Keys)
+		}
+		if err := reserve(pages.SizeVT(), keyCount); err != nil {
 			return err
 		}
 		for index, scanned := range batch {

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -39,6 +40,11 @@ func (s *Server) NewGRPCServer() *grpc.Server {
 		service.Methods = slices.DeleteFunc(slices.Clone(service.Methods), func(method grpc.MethodDesc) bool {
 			return !slices.Contains(names, method.MethodName)
 		})
+		for index, method := range service.Methods {
+			if method.MethodName == "Txn" {
+				service.Methods[index].Handler = s.serveTransaction
+			}
+		}
 		service.Streams = slices.DeleteFunc(slices.Clone(service.Streams), func(stream grpc.StreamDesc) bool {
 			return !slices.Contains(names, stream.StreamName)
 		})
@@ -58,20 +64,48 @@ func (s *Server) withGRPCCaller(ctx context.Context) (context.Context, error) {
 	return s.withCaller(ctx, state, connection)
 }
 
-func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+func (s *Server) interceptUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
 	defer func() { s.counters.countCall(err) }()
 	if ctx, err = s.withGRPCCaller(ctx); err != nil {
 		return nil, err
 	}
-	err = s.runUnary(ctx, proto.Size(request.(proto.Message)), func(ctx context.Context) (err error) {
+	return s.serveUnary(ctx, request.(proto.Message), handler)
+}
+
+// serveTransaction is the grpc.MethodHandler of Txn. An interceptor would run only after the request is decoded.
+func (s *Server) serveTransaction(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor, //nolint:revive // gRPC sets the order.
+) (_ any, err error) {
+	defer func() { s.counters.countCall(err) }()
+	if ctx, err = s.withGRPCCaller(ctx); err != nil {
+		return nil, err
+	}
+	sender, request := getCaller(ctx), new(etcdserverpb.TxnRequest)
+	defer s.releaseMessages(sender)
+	var rejection error // gRPC would report an error of the decoder as INTERNAL.
+	err = receive(gateway.Decoder(func(encoded []byte) error {
+		if rejection = s.reserveMessages(sender, countMessages(request.ProtoReflect().Descriptor(), encoded, 0)); rejection == nil {
+			return proto.Unmarshal(encoded, request)
+		}
+		return nil
+	}))
+	if err = cmp.Or(err, rejection); err != nil {
+		return nil, err
+	}
+	return s.serveUnary(ctx, request, func(ctx context.Context, _ any) (any, error) { return s.Txn(ctx, request) })
+}
+
+// serveUnary returns the encoded response of handler.
+func (s *Server) serveUnary(ctx context.Context, request proto.Message, handler grpc.UnaryHandler) (response any, err error) {
+	err = s.runUnary(ctx, proto.Size(request), func(ctx context.Context) (err error) {
 		response, err = handler(ctx, request)
 		return err
 	})
-	if err != nil {
+	sender := getCaller(ctx)
+	// The encoding takes over the reservation of the pages. It is allocated only if that succeeds.
+	if sender.releasePages(); err != nil {
 		return nil, err
 	}
-	response, err = gateway.EncodeCountedResponse(ctx, response.(proto.Message), info.FullMethod == etcdserverpb.KV_Range_FullMethodName)
-	if err != nil {
+	if response, err = gateway.EncodeCountedResponse(ctx, response.(proto.Message), !sender.hasWritten); err != nil {
 		return nil, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return response, nil

@@ -1,13 +1,17 @@
 package etcdapi
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -26,6 +30,8 @@ const (
 	maxJSONBytes = 2 * maxMessageBytes
 	// bodyTimeout bounds the reading of a unary request.
 	bodyTimeout = 30 * time.Second
+	// writeBufferBytes is the unit in which a response of several pages is written.
+	writeBufferBytes = 64 << 10
 )
 
 // httpRoute serves a request whose context has its caller.
@@ -165,15 +171,23 @@ func (r *messageReader) Read(buffer []byte) (int, error) {
 }
 
 // readMessage returns io.EOF at the end of the body. Like etcd, it ignores unknown fields.
-func (r *messageReader) readMessage(message proto.Message) error {
+// Unless reserve is nil, it first calls that with an upper bound on the number of nested messages.
+func (r *messageReader) readMessage(message proto.Message, reserve func(messageCount int) error) error {
 	var encoded json.RawMessage
 	r.messageBytes = 0
 	err := r.decoder.Decode(&encoded)
 	if err == nil {
 		r.account.MarkProgress()
+		if reserve != nil {
+			if err := reserve(bytes.Count(encoded, []byte("{"))); err != nil {
+				return err
+			}
+		}
 		err = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message)
 	} else if _, isStatus := status.FromError(err); isStatus || errors.Is(err, io.EOF) {
 		return err
+	} else if errors.Is(err, os.ErrDeadlineExceeded) { // The body was too slow, or its buffer was aborted.
+		return rpctypes.ErrGRPCTimeout
 	}
 	if err != nil {
 		return status.Errorf(codes.InvalidArgument, "epochkv: the request is no %s: %v", proto.MessageName(message), err)
@@ -181,41 +195,66 @@ func (r *messageReader) readMessage(message proto.Message) error {
 	return nil
 }
 
-func encodeMessage(message proto.Message) (json.RawMessage, error) {
-	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
-}
-
 func newUnaryRoute[Request, Response any](s *Server, method func(context.Context, *Request) (*Response, error)) httpRoute {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
-		var encoded json.RawMessage
-		request, controller := new(Request), http.NewResponseController(writer)
+		var response *Response
+		request, controller, sender := new(Request), http.NewResponseController(writer), getCaller(httpRequest.Context())
+		// A late abort must not affect the connection's next request.
+		var once sync.Once
+		sender.abortWrite = func() { once.Do(func() { _ = controller.SetWriteDeadline(time.Now()) }) }
+		defer once.Do(func() {})
+		defer sender.releasePages()
 		_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // It fails if the caller has gone.
 		reader := s.newMessageReader(httpRequest, controller)
-		err := reader.readMessage(any(request).(proto.Message))
+		err := reader.readMessage(any(request).(proto.Message), func(count int) error { return s.reserveMessages(sender, count) })
 		reader.account.Close()
 		if err == nil || errors.Is(err, io.EOF) {
-			err = s.runUnary(httpRequest.Context(), proto.Size(any(request).(proto.Message)), func(ctx context.Context) error {
-				response, err := method(ctx, request)
-				if err == nil {
-					encoded, err = encodeMessage(any(response).(proto.Message))
-				}
+			err = s.runUnary(httpRequest.Context(), proto.Size(any(request).(proto.Message)), func(ctx context.Context) (err error) {
+				response, err = method(ctx, request)
 				return err
 			})
 		}
+		s.releaseMessages(sender)
+		if err == nil {
+			err = s.writeResponse(writer, sender, any(response).(proto.Message))
+		}
 		if s.counters.countCall(err); err != nil {
 			writeError(writer, err)
-			return
 		}
-		account := s.newResponseAccount(httpRequest.Context(), controller)
-		defer account.Close()
-		account.ForceResize(len(encoded))
-		writeJSON(writer, http.StatusOK, encoded)
 	}
 }
 
-// newResponseAccount returns the account of a response. To make room, the node's buffers end its write.
-func (s *Server) newResponseAccount(ctx context.Context, controller *http.ResponseController) *limiter.Account {
-	return s.config.Buffers.NewAccount(getCaller(ctx).calls.Name(), func() { _ = controller.SetWriteDeadline(time.Now()) })
+// writeResponse fails only if it has written nothing. A response of several pages is encoded while it is written.
+func (s *Server) writeResponse(writer http.ResponseWriter, sender *caller, response proto.Message) error {
+	writer.Header().Set("Content-Type", "application/json")
+	if sender.pages != nil {
+		buffered := bufio.NewWriterSize(progressWriter{writer, sender.pages}, writeBufferBytes)
+		_ = writeJSONLine(buffered, "", response, "\n") // It has no string, so this fails only if the caller has gone.
+		_ = buffered.Flush()
+		return nil
+	}
+	account := s.config.Buffers.NewAccount(sender.calls.Name(), sender.abortWrite)
+	defer account.Close()
+	reserve := account.Resize
+	if sender.hasWritten {
+		reserve = func(byteCount int) error { account.ForceResize(byteCount); return nil }
+	}
+	line, err := encodeJSONLine("", response, "\n", reserve)
+	if err == nil {
+		_, _ = writer.Write(line) // It fails if the caller has gone.
+	}
+	return err
+}
+
+// progressWriter marks each finished write as progress of account.
+type progressWriter struct {
+	writer  io.Writer
+	account *limiter.Account
+}
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	defer w.account.MarkProgress()
+	return w.writer.Write(data)
 }
 
 // jsonStream implements messageStream. Each response is a line.
@@ -232,32 +271,34 @@ func (j *jsonStream[Request, Response]) Context() context.Context { return j.ctx
 
 func (j *jsonStream[Request, Response]) Recv() (*Request, error) {
 	request := new(Request)
-	return request, j.reader.readMessage(any(request).(proto.Message))
+	return request, j.reader.readMessage(any(request).(proto.Message), nil)
 }
 
 func (j *jsonStream[Request, Response]) Send(response *Response) error {
-	var encoded json.RawMessage
-	message, account := any(response).(proto.Message), j.server.newResponseAccount(j.ctx, j.controller)
+	var line []byte
+	message, sender := any(response).(proto.Message), getCaller(j.ctx)
+	account := j.server.config.Buffers.NewAccount(sender.calls.Name(), func() { _ = j.controller.SetWriteDeadline(time.Now()) })
 	defer account.Close()
-	err := getCaller(j.ctx).encodeStreamResponse(j.ctx, message, func() (err error) {
-		if encoded == nil {
-			encoded, err = encodeMessage(message)
+	err := sender.encodeStreamResponse(j.ctx, message, func() (err error) {
+		if line, err = encodeJSONLine(`{"result":`, message, "}\n", account.Resize); err != nil {
+			account.ForceResize(0)
 		}
-		return errors.Join(err, account.Resize(len(encoded)))
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	return j.writeLine(http.StatusOK, map[string]any{"result": encoded})
+	return j.writeLine(http.StatusOK, line)
 }
 
-func (j *jsonStream[Request, Response]) writeLine(httpStatus int, body any) error {
-	if j.hasResponded {
-		_ = json.NewEncoder(j.writer).Encode(body) // Flush returns its error.
-	} else {
-		writeJSON(j.writer, httpStatus, body)
+// writeLine makes one write, because some clients parse each HTTP chunk by itself.
+func (j *jsonStream[Request, Response]) writeLine(httpStatus int, line []byte) error {
+	if !j.hasResponded {
+		j.writer.Header().Set("Content-Type", "application/json")
+		j.writer.WriteHeader(httpStatus)
 	}
 	j.hasResponded = true
+	_, _ = j.writer.Write(line) // Flush returns its error.
 	return j.controller.Flush()
 }
 
@@ -274,8 +315,9 @@ func newStreamRoute[Request, Response any](s *Server, serve func(messageStream[R
 		if err != nil {
 			httpStatus, fields := describeError(err)
 			writer.Header().Set("Connection", "close")
-			_ = stream.writeLine(httpStatus, map[string]any{"error": fields}) // It fails if the caller has gone.
-			_ = stream.controller.SetReadDeadline(time.Now())                 // It ends a Recv that still waits.
+			line, _ := json.Marshal(map[string]any{"error": fields}) // The fields are strings and numbers.
+			_ = stream.writeLine(httpStatus, append(line, '\n'))     // It fails if the caller has gone.
+			_ = stream.controller.SetReadDeadline(time.Now())        // It ends a Recv that still waits.
 		}
 	}
 }

@@ -117,7 +117,7 @@ func (s *Server) readTransaction(ctx context.Context, transaction *wire.Namespac
 	}
 	if !pagedCalls.TryAcquire(1) {
 		result = nil // Thousands of waiting calls must not hold a page each.
-		if err := pagedCalls.Acquire(ctx, 1); err != nil {
+		if err := getCaller(ctx).waitForPagedCall(ctx); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -139,24 +139,8 @@ func (s *Server) readTransaction(ctx context.Context, transaction *wire.Namespac
 
 // completeScans reads the pages that the owner has left out of result.
 func (s *Server) completeScans(ctx context.Context, result *wire.OperationResult) error {
-	return s.readPages(ctx, func(ctx context.Context, reserve func(byteCount int) error) error {
+	return s.readPages(ctx, func(ctx context.Context, reserve func(byteCount, keyCount int) error) error {
 		return getCaller(ctx).calls.CompleteScans(ctx, result, reserve)
-	})
-}
-
-// readPages runs read, which counts each page toward the node's buffers with reserve.
-func (s *Server) readPages(ctx context.Context, read func(ctx context.Context, reserve func(byteCount int) error) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	account, totalBytes := s.config.Buffers.NewAccount(getCaller(ctx).calls.Name(), cancel), 0
-	defer account.Close()
-	return read(ctx, func(byteCount int) error {
-		totalBytes += byteCount
-		if err := account.Resize(totalBytes); err != nil {
-			return fmt.Errorf("%w: %w", client.ErrTooManyRequests, err)
-		}
-		account.MarkProgress()
-		return nil
 	})
 }
 

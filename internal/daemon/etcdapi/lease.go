@@ -63,13 +63,13 @@ func (s *Server) LeaseTimeToLive(ctx context.Context, request *etcdserverpb.Leas
 // LeaseLeases implements etcdserverpb.LeaseServer.
 func (s *Server) LeaseLeases(ctx context.Context, _ *etcdserverpb.LeaseLeasesRequest) (*etcdserverpb.LeaseLeasesResponse, error) {
 	t := getCaller(ctx).tenant
-	if err := t.pagedCalls.Acquire(ctx, 1); err != nil {
+	if err := t.waitForPagedCall(ctx); err != nil {
 		return nil, err
 	}
 	defer t.pagedCalls.Release(1)
 	var result *namespace.Result
-	err := s.readPages(ctx, func(ctx context.Context, reserve func(byteCount int) error) (err error) {
-		result, err = t.calls.ListLeases(ctx, func(leaseCount int) error { return reserve(leaseCount * listedLeaseBytes) })
+	err := s.readPages(ctx, func(ctx context.Context, reserve func(byteCount, keyCount int) error) (err error) {
+		result, err = t.calls.ListLeases(ctx, func(leaseCount int) error { return reserve(leaseCount*listedLeaseBytes, 0) })
 		return err
 	})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -90,8 +91,10 @@ func New(config Config) *Server {
 // tenant is the state of one namespace in this server.
 type tenant struct {
 	// calls retries after an overload, keepAlives leaves that to the client, and watches sends the long polls.
-	calls, keepAlives, watches      *namespace.Handle
-	pagedCalls, catchUps, encodings *semaphore.Weighted
+	calls, keepAlives, watches                  *namespace.Handle
+	pagedCalls, largeCalls, catchUps, encodings *semaphore.Weighted
+	// lastPagingDuration is the time.Duration for which the last successful call has read its pages.
+	lastPagingDuration atomic.Int64
 
 	// mutex guards feed, and all state of its streams and watches that the feed uses.
 	mutex sync.Mutex
@@ -108,6 +111,14 @@ type caller struct {
 	mergesFragments bool
 	// afterEncoding, if not nil, is called once a response on the caller's stream is encoded, before its write can block.
 	afterEncoding func()
+
+	// messageBytes is the part of Server.callBytes that reserveMessages has taken for a unary call.
+	messageBytes int64
+	// pages is nil unless the call has read further pages. If it is aborted, it calls abortWrite, unless that is nil.
+	pages      *limiter.Account
+	abortWrite func()
+	// hasWritten is set once the call has sent a write, whose response must then not be rejected.
+	hasWritten bool
 }
 
 type callerKey struct{}
@@ -130,6 +141,7 @@ func (s *Server) withCaller(ctx context.Context, state *tls.ConnectionState, flo
 			keepAlives: namespace.NewHandle(s.config.Calls, name).WithLimit(),
 			watches:    namespace.NewHandle(s.config.Watches, name),
 			pagedCalls: semaphore.NewWeighted(maxPagedCallCount),
+			largeCalls: semaphore.NewWeighted(1),
 			catchUps:   semaphore.NewWeighted(maxCatchUpCount),
 			encodings:  semaphore.NewWeighted(maxEncodingCount),
 		})
@@ -235,6 +247,7 @@ func (s *Server) newHeader(t *tenant, result *namespace.Result, revision int64) 
 // write runs a write of the caller in ctx, and returns its result with the header for it.
 func (s *Server) write(ctx context.Context, write *wire.NamespaceWrite) (*namespace.Result, *etcdserverpb.ResponseHeader, error) {
 	t := getCaller(ctx).tenant
+	getCaller(ctx).hasWritten = true
 	result, err := t.calls.Write(ctx, write)
 	if result == nil {
 		return nil, nil, err

@@ -245,11 +245,10 @@ func (s *countedStream) endLocked() {
 func (s *countedStream) encodeResponse(message proto.Message, isRead bool) (mem.Buffer, error) {
 	generated, isGenerated := message.(host.Message)
 	if !isGenerated {
-		encoded, err := proto.Marshal(message)
-		if err != nil {
-			return nil, err
-		}
-		return s.fillBuffer(len(encoded), isRead, func(buffer []byte) (int, error) { return copy(buffer, encoded), nil })
+		return s.fillBuffer(proto.Size(message), isRead, func(buffer []byte) (int, error) {
+			encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer[:0], message)
+			return len(encoded), err
+		})
 	}
 	return s.fillBuffer(generated.SizeVT(), isRead, generated.MarshalToSizedBufferVT)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/epochkv/epochkv/client"
 )
 
-// storeCodec extends gRPC's protobuf codec by *checkedRequest, and by a mem.Buffer as an encoded response.
+// storeCodec extends gRPC's protobuf codec by *checkedRequest and Decoder, and by a mem.Buffer as an encoded response.
 type storeCodec struct{ encoding.CodecV2 }
 
 // checkedRequest is a message that is decoded only if api.CheckEncoding accepts it. The codec leaves a rejection in
@@ -26,18 +26,26 @@ type checkedRequest struct {
 	err     error
 }
 
+func (r *checkedRequest) decode(encoded []byte) error { //nolint:unparam // Decoder has the same method.
+	if r.err = api.CheckEncoding(r.message.ProtoReflect().Descriptor(), encoded); r.err == nil {
+		r.err = proto.Unmarshal(encoded, r.message)
+	}
+	return nil
+}
+
+// Decoder takes the place of a received message, and gets its encoding, which it must not keep.
+type Decoder func(encoded []byte) error
+
+func (d Decoder) decode(encoded []byte) error { return d(encoded) }
+
 func (c storeCodec) Unmarshal(data mem.BufferSlice, target any) error {
-	request, isChecked := target.(*checkedRequest)
-	if !isChecked {
+	decoder, isDecoder := target.(interface{ decode(encoded []byte) error })
+	if !isDecoder {
 		return c.CodecV2.Unmarshal(data, target)
 	}
 	encoded := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer encoded.Free()
-	request.err = api.CheckEncoding(request.message.ProtoReflect().Descriptor(), encoded.ReadOnlyData())
-	if request.err == nil {
-		request.err = proto.Unmarshal(encoded.ReadOnlyData(), request.message)
-	}
-	return nil
+	return decoder.decode(encoded.ReadOnlyData())
 }
 
 func (c storeCodec) Marshal(message any) (mem.BufferSlice, error) {

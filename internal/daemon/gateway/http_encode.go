@@ -18,11 +18,11 @@ func encodeJSON(message proto.Message) []byte {
 	if err != nil {
 		panic(fmt.Sprintf("encoding %T as JSON: %v", message, err))
 	}
-	return removeSpaces(encoded) // protojson varies its spaces on purpose.
+	return RemoveJSONSpaces(encoded) // protojson varies its spaces on purpose.
 }
 
-// removeSpaces compacts one line of valid JSON in place. json.Compact would validate each byte of a large value.
-func removeSpaces(encoded []byte) []byte {
+// RemoveJSONSpaces compacts one line of valid JSON in place. json.Compact would validate each byte of a large value.
+func RemoveJSONSpaces(encoded []byte) []byte {
 	compact := encoded[:0]
 	for len(encoded) > 0 {
 		length := 1

@@ -18,8 +18,8 @@ func FuzzRemoveSpaces(f *testing.F) {
 		if err := json.Compact(&expected, encoded); err != nil {
 			t.Fatal(err)
 		}
-		if actual := removeSpaces(encoded); !bytes.Equal(actual, expected.Bytes()) {
-			t.Fatalf("removeSpaces with text %q: %s, expected %s", text, actual, &expected)
+		if actual := RemoveJSONSpaces(encoded); !bytes.Equal(actual, expected.Bytes()) {
+			t.Fatalf("RemoveJSONSpaces with text %q: %s, expected %s", text, actual, &expected)
 		}
 	})
 }
