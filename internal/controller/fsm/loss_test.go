@@ -26,8 +26,9 @@ func TestNodeThatStillReportsIsNotLost(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newSinglePartitionCluster(t, 4)
-			_, owner, _, _ := c.getMembers()
+			_, owner, other, _ := c.getMembers()
 			impair(owner)
+			c.mustCall(newRemoval(other, false, false)) // It raises the revision that owner awaits.
 			c.run(5 * time.Second)
 			c.expectRejection(newRemoval(owner, true, true), "is up")
 			owner.kill()

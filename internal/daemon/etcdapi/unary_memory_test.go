@@ -91,8 +91,12 @@ func TestUnreadRangesStayWithinTheBuffers(t *testing.T) {
 					}()
 					synctest.Wait()
 				}
-				if growthBytes := l.measureHeap() - initialBytes; growthBytes > limiter.MinBufferBytes {
-					t.Errorf("the listener has grown by %d bytes, expected at most %d", growthBytes, limiter.MinBufferBytes)
+				countedBytes := int(l.config.Buffers.GetTotalBytes())
+				if growthBytes := l.measureHeap() - initialBytes; growthBytes > countedBytes*5/4 {
+					t.Errorf("the listener has grown by %d bytes, expected at most 1.25 times the counted %d", growthBytes, countedBytes)
+				}
+				if firstBytes, _ := readers[0].Read(make([]byte, 8*largeValueBytes)); firstBytes > 2*largeValueBytes {
+					t.Errorf("the first write has at least %d bytes, expected a response that is encoded in parts", firstBytes)
 				}
 				statusCounts := map[int]int{}
 				for index, reader := range readers {
