@@ -20,6 +20,9 @@ The longest wait was then 2.8 to 3.2 s in ten runs of that phase, against 10.7 t
 Single requests to the gateways wait for 5 to 12 s in that phase, and for 2 to 6 s while the window holds the other clients back. They also exceeded 10 s before the window existed, in one run of three.
 Adopting the constant delay as the base after ten intervals did not help them: 3 to 15 s. That wait keeps the scenario an expected failure. It is not traced. We suspect the scenario's timeout of 1 s for each attempt, since one exchange through a gateway then takes 400 to 600 ms.
 
+A later trace delayed all six nodes for 40 s, under the full form's load, on five cores of a busy machine. Every gateway attempt above 350 ms was a write: 124 succeeded, mostly in 400 to 600 ms, 4 failed at 800 ms, and 49 reached the timeout of 1 s.
+The scenario's caller drops its permit with each attempt, so each attempt takes two exchanges. That is probably not the whole cause: in the same run a Go client, which has neither limit, waited for 12 s.
+
 ## Test
 
 `TestConstantDelayEndsTheWindowBeforeABacklogForms`.
