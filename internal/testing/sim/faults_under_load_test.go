@@ -12,6 +12,23 @@ import (
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
+// runUntilSymptom reproduces the bug of an intermittent test, which has the first seed. It tries further seeds until run
+// reports the symptom, so that issue can be strict although any change of the code gives a seed another schedule.
+func runUntilSymptom(t *testing.T, issue *xfail.Issue, run func(s *simulation, report func(format string, arguments ...any))) {
+	const maxSeedCount = 5
+	t.Parallel()
+	hasSymptom := false
+	report := func(format string, arguments ...any) {
+		hasSymptom = true
+		issue.Errorf(format, arguments...)
+	}
+	for seed := *firstSeed + 1; seed <= *firstSeed+maxSeedCount && !hasSymptom; seed++ {
+		if err := Run(Scenario{run: func(s *simulation) { run(s, report) }}, seed, nil).Err; err != nil {
+			t.Errorf("seed %d failed %v", seed, err)
+		}
+	}
+}
+
 // runFaultUnderMainJob runs the main job at loadShare of capacity on six nodes, from before injectFault until 20 s after it.
 func (s *simulation) runFaultUnderMainJob(loadShare float64, injectFault func()) (failedCallCount int, lostLeaseCount uint64) {
 	f := s.startBalancedFleet(floodedSpeed, fsm.Policy{})
@@ -86,35 +103,42 @@ func TestShortLackOfCPUTimeFailsNoCall(t *testing.T) {
 // The nodes are near their limits of CPU time and packets, as in journal/full-size.md. None of them has a fault.
 func TestBusyFullSizeClusterRecoversFromAClientOutage(t *testing.T) {
 	skipOnFewCores(t)
-	const nodeCount, speed, packetsPerSecond, callsPerSecond = 48, 0.25, 250, 1700
 	issue := xfail.MarkIntermittent(t)
 	t.Parallel()
-	runSeeds(t, Scenario{run: func(s *simulation) {
-		f := s.startFleetOnNodes(nodeCount, speed, fsm.Policy{})
-		s.limitPackets(packetsPerSecond)
-		stopMainJob := f.startMainJob(callsPerSecond, mainJobReadShare)
-		before := f.runPeriod(3 * time.Second)
-		s.runFor(2 * time.Second)
-		s.require(!before.hasFailure(), "the cluster does not sustain the load before the outage: %v", before)
-		beginCount := s.observer.beginCount
-		s.disconnectClients(slices.Concat(f.workers, f.schedulers), 5*time.Second)
-		outageEnd := s.now
-		s.runFor(20 * time.Second)
-		stopMainJob()
+	runSeeds(t, Scenario{run: func(s *simulation) { s.runClientOutageAtFullSize(issue.Errorf) }}, cmp.Or(*seedCount, 1))
+}
 
-		var maxWait time.Duration
-		for _, call := range f.calls {
-			maxWait = max(maxWait, call.end-max(call.start, outageEnd))
-		}
-		epochCount, lostCount := s.observer.beginCount-beginCount, s.counters["fleet.lost_leases"]
-		if maxWait > maxOutage || epochCount > 0 || lostCount > 0 {
-			issue.Errorf("after the outage a call waited %v, %d epochs began and %d leases were lost, expected at most %v, 0 and 0",
-				maxWait, epochCount, lostCount, maxOutage)
-		}
-		// The heartbeats of an idle cluster can exceed these limits by themselves, which the final checks would notice.
-		s.limitCPU(100 * speed)
-		s.limitPackets(100 * packetsPerSecond)
-	}}, cmp.Or(*seedCount, 1))
+func TestBusyFullSizeClusterRecoversFromAClientOutageWithOtherSeeds(t *testing.T) {
+	skipOnFewCores(t)
+	runUntilSymptom(t, xfail.Mark(t), (*simulation).runClientOutageAtFullSize)
+}
+
+func (s *simulation) runClientOutageAtFullSize(report func(format string, arguments ...any)) {
+	const nodeCount, speed, packetsPerSecond, callsPerSecond = 48, 0.25, 250, 1700
+	f := s.startFleetOnNodes(nodeCount, speed, fsm.Policy{})
+	s.limitPackets(packetsPerSecond)
+	stopMainJob := f.startMainJob(callsPerSecond, mainJobReadShare)
+	before := f.runPeriod(3 * time.Second)
+	s.runFor(2 * time.Second)
+	s.require(!before.hasFailure(), "the cluster does not sustain the load before the outage: %v", before)
+	beginCount := s.observer.beginCount
+	s.disconnectClients(slices.Concat(f.workers, f.schedulers), 5*time.Second)
+	outageEnd := s.now
+	s.runFor(20 * time.Second)
+	stopMainJob()
+
+	var maxWait time.Duration
+	for _, call := range f.calls {
+		maxWait = max(maxWait, call.end-max(call.start, outageEnd))
+	}
+	epochCount, lostCount := s.observer.beginCount-beginCount, s.counters["fleet.lost_leases"]
+	if maxWait > maxOutage || epochCount > 0 || lostCount > 0 {
+		report("after the outage a call waited %v, %d epochs began and %d leases were lost, expected at most %v, 0 and 0",
+			maxWait, epochCount, lostCount, maxOutage)
+	}
+	// The heartbeats of an idle cluster can exceed these limits by themselves, which the final checks would notice.
+	s.limitCPU(100 * speed)
+	s.limitPackets(100 * packetsPerSecond)
 }
 
 // countFailuresOnLongerPath adds delay to the responses for the only reader of a lightly loaded cluster.

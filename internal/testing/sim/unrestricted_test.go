@@ -68,3 +68,23 @@ func TestStarvedNodeHandsOverUnderTheDefaultPolicy(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, Scenario{run: func(s *simulation) { s.starveNode(fsm.Policy{}) }}, cmp.Or(*seedCount, 1))
 }
+
+func TestServiceResumesBehindABacklogWithTheSmallestWindow(t *testing.T) {
+	const writeCount, timeout = 1000, 5 * time.Minute
+	issue := xfail.Mark(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		s.config.nodeTuning.AppendBytes, s.config.latency, s.config.diskLatency = 1, 5*time.Millisecond, 10*time.Millisecond
+		s.config.partitionCount, s.config.clientCount = 1, 0
+		s.startCluster()
+		writer, reader := s.addClient(), s.addClient()
+		for range writeCount {
+			writer.startCall(s.newPutRequest(s.drawKey(0)), timeout)
+		}
+		s.runFor(time.Second)
+		start := s.now
+		s.require(reader.call(s.newPutRequest(s.drawKey(0)), timeout).Err == nil, "the write behind the backlog failed")
+		if s.now-start > maxOutage {
+			issue.Errorf("a write waited %v behind %d others, expected at most %v", s.now-start, writeCount, maxOutage)
+		}
+	})
+}
