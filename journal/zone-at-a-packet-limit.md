@@ -70,7 +70,7 @@ A snapshot's newest chunk was also repeated four times a second while the first 
 
 - On links that are not idle, a catch-up starts at 128 KiB/s, and needs 2 to 8 s to reach its full speed. `TestZoneWithMuchDataReturnsSoonToBusyNodes` still takes 10 s.
 - While the requests alone keep a queue, a copy gains only a quarter of its partition's writes, and 128 KiB/s for the node. A return then takes four times as long as the outage, and a repair far longer.
-- A path that becomes 100 ms longer counts as a queue for about three minutes.
+- A path that becomes longer [counts as a queue for 3 s](bugs/catch-up-slow-after-route-change.md), and one with much jitter for good.
 - A slow survivor keeps its partitions for as long as a zone is away, unless it is saturated.
 
 ## What stands in the way

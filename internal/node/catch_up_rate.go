@@ -27,6 +27,8 @@ const (
 	maxCatchUpDebt = time.Second
 	// A link's base round trip grows by the elapsed time over baseDriftDivisor, so that a longer path is no queue for long.
 	baseDriftDivisor = 2000
+	// A delay that has been constant for longerPathIntervalCount delay intervals joins the base at once.
+	longerPathIntervalCount = 12
 )
 
 // catchUpRate limits the bytes of catch-up that a node sends and receives, by the queue that all its links have.
@@ -135,6 +137,9 @@ func measureLinkDelays(peers []*peer) (delays linkDelays) {
 			continue
 		}
 		p.baseRoundTrip = min(cmp.Or(p.baseRoundTrip, shortest)+delayInterval/baseDriftDivisor, shortest)
+		if p.addedDelay.ObserveInterval(shortest-p.baseRoundTrip, mean-p.baseRoundTrip, minQueueDelay/2) >= longerPathIntervalCount {
+			p.baseRoundTrip = shortest
+		}
 		delays.longestRoundTrip = max(delays.longestRoundTrip, p.baseRoundTrip)
 		if isFirst || mean-p.baseRoundTrip < delays.mean {
 			delays.least, delays.mean, delays.baseRoundTrip = shortest-p.baseRoundTrip, mean-p.baseRoundTrip, p.baseRoundTrip

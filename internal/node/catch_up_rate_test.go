@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // linkModel is a node's link that carries spareRate bytes a second beside the requests, behind an unbounded queue.
@@ -14,7 +15,9 @@ type linkModel struct {
 	monitor                 delayMonitor
 	peers                   []*peer
 	now, pathDelay, backlog time.Duration
-	spareRate               int
+	// requestBacklog is the queue of the requests. It is half as long again in every other tick.
+	requestBacklog time.Duration
+	spareRate      int
 }
 
 func newLinkModel(spareRate int) *linkModel {
@@ -29,9 +32,10 @@ func (m *linkModel) run(duration time.Duration, isCatchingUp bool) (bytesPerSeco
 	sentBytes := 0
 	for end := m.now + duration; m.now < end; m.now += host.TickInterval {
 		m.backlog = max(m.backlog-host.TickInterval, 0)
+		roundTrip := m.pathDelay + m.backlog + m.requestBacklog*(2+m.now/host.TickInterval%2)/2
 		for _, p := range m.peers {
-			p.timer.quality.observeRoundTrip(m.pathDelay + m.backlog)
-			p.timer.mean.add(m.pathDelay + m.backlog)
+			p.timer.quality.observeRoundTrip(roundTrip)
+			p.timer.mean.add(roundTrip)
 		}
 		// TCP's windows bound the queue.
 		if isCatchingUp && m.rate.maySend() && m.backlog < 200*time.Millisecond {
@@ -57,12 +61,12 @@ func TestCatchUpTakesMostOfTheSpareRateAndLeavesTheQueueShort(t *testing.T) {
 
 func TestCatchUpStartsSlowlyOnBusyLinksAndSpeedsUpOnCalmOnes(t *testing.T) {
 	m := newLinkModel(maxCatchUpRate)
-	m.pathDelay += 2 * minQueueDelay
+	m.requestBacklog = 2 * minQueueDelay
 	m.run(5*time.Second, false)
 	if rate, _ := m.run(10*time.Second, true); rate < minCatchUpRate*9/10 || rate > minCatchUpRate*11/10 {
 		t.Errorf("%d bytes a second on busy links, expected about %d", rate, minCatchUpRate)
 	}
-	m.pathDelay -= 2 * minQueueDelay
+	m.requestBacklog = 0
 	m.run(3*time.Second, true)
 	if rate, _ := m.run(time.Second, true); rate < 40<<20 {
 		t.Errorf("%d bytes a second 3 s after the end of the queue, expected at least %d", rate, 40<<20)
@@ -78,47 +82,61 @@ func TestCatchUpStartsSlowlyOnLinksThatAreCalmButNotIdle(t *testing.T) {
 	}
 }
 
-func TestLongerPathLimitsTheCatchUpOnlyForMinutes(t *testing.T) {
+func TestLongerPathLimitsTheCatchUpOnlyForSeconds(t *testing.T) {
 	m := newLinkModel(maxCatchUpRate)
 	m.pathDelay += 100 * time.Millisecond
-	m.run(4*time.Minute, true)
+	m.run(10*time.Second, true)
 	if rate, _ := m.run(time.Second, true); rate < 40<<20 {
 		t.Errorf("%d bytes a second, expected at least %d", rate, 40<<20)
 	}
 }
 
+// measureCatchUp returns the bytes that a node receives in duration, on idle links whose delay has up to maxJitter each way.
 // The node has just started, at minCatchUpRate. In each round trip it receives what it has granted in the previous one, as in GrantCredits.
+func measureCatchUp(pathDelay, maxJitter, duration time.Duration, seed uint64) (receivedBytes int) {
+	const entryBytes = 1000
+	m, random := &linkModel{peers: []*peer{{node: 1}, {node: 2}}}, rand.New(rand.NewPCG(seed, 0))
+	m.rate.rate = minCatchUpRate
+	drawRoundTrip := func() time.Duration {
+		return pathDelay + time.Duration(random.Int64N(int64(maxJitter))+random.Int64N(int64(maxJitter)))
+	}
+	grantedBytes, arrivesAt := entryBytes, 2*delayInterval
+	for end := arrivesAt + duration; m.now < end; m.now += host.TickInterval {
+		if m.now%heartbeatInterval == 0 {
+			for _, p := range m.peers {
+				roundTrip := drawRoundTrip()
+				p.timer.quality.observeRoundTrip(roundTrip)
+				p.timer.mean.add(roundTrip)
+			}
+		}
+		if m.now >= arrivesAt {
+			m.rate.charge(grantedBytes)
+			receivedBytes, grantedBytes, arrivesAt = receivedBytes+grantedBytes, entryBytes, m.now+drawRoundTrip()
+			if m.rate.maySend() {
+				grantedBytes = m.rate.getBurstBytes()
+			}
+		}
+		m.monitor.tick(m.peers, 0, m.now)
+		m.rate.advance(&m.monitor, m.peers, m.now)
+	}
+	return receivedBytes
+}
+
 func TestCatchUpSpeedsUpOnLongIdlePathsWithJitter(t *testing.T) {
-	const pathDelay, backlogBytes, entryBytes, timeout = 46 * time.Millisecond, 4 << 20, 1000, 10 * time.Second
+	const pathDelay, backlogBytes, timeout = 46 * time.Millisecond, 4 << 20, 10 * time.Second
 	for _, maxJitter := range []time.Duration{10 * time.Millisecond, 20 * time.Millisecond} {
 		for seed := range uint64(20) {
-			m, random := &linkModel{peers: []*peer{{node: 1}, {node: 2}}}, rand.New(rand.NewPCG(seed, 0))
-			m.rate.rate = minCatchUpRate
-			drawRoundTrip := func() time.Duration {
-				return pathDelay + time.Duration(random.Int64N(int64(maxJitter))+random.Int64N(int64(maxJitter)))
-			}
-			receivedBytes, grantedBytes, arrivesAt := 0, entryBytes, 2*delayInterval
-			for end := arrivesAt + timeout; m.now < end; m.now += host.TickInterval {
-				if m.now%heartbeatInterval == 0 {
-					for _, p := range m.peers {
-						roundTrip := drawRoundTrip()
-						p.timer.quality.observeRoundTrip(roundTrip)
-						p.timer.mean.add(roundTrip)
-					}
-				}
-				if m.now >= arrivesAt {
-					m.rate.charge(grantedBytes)
-					receivedBytes, grantedBytes, arrivesAt = receivedBytes+grantedBytes, entryBytes, m.now+drawRoundTrip()
-					if m.rate.maySend() {
-						grantedBytes = m.rate.getBurstBytes()
-					}
-				}
-				m.monitor.tick(m.peers, 0, m.now)
-				m.rate.advance(&m.monitor, m.peers, m.now)
-			}
-			if receivedBytes < backlogBytes {
+			if receivedBytes := measureCatchUp(pathDelay, maxJitter, timeout, seed); receivedBytes < backlogBytes {
 				t.Errorf("maxJitter %v, seed %d: %d bytes in %v, expected at least %d", maxJitter, seed, receivedBytes, timeout, backlogBytes)
 			}
 		}
+	}
+}
+
+func TestCatchUpSpeedsUpOnShortIdlePathsWithJitter(t *testing.T) {
+	const pathDelay, maxJitter, backlogBytes, timeout = 4 * time.Millisecond, 30 * time.Millisecond, 4 << 20, 10 * time.Second
+	issue := xfail.Mark(t)
+	if receivedBytes := measureCatchUp(pathDelay, maxJitter, timeout, 0); receivedBytes < backlogBytes {
+		issue.Errorf("%d bytes in %v, expected at least %d", receivedBytes, timeout, backlogBytes)
 	}
 }

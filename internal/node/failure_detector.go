@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/node/admission"
 )
 
 const (
@@ -30,6 +31,8 @@ type peerHealth struct {
 	heartbeats heartbeatExchange
 	// baseRoundTrip is that of the link without a queue, or 0. It outlasts a restart of the peer.
 	baseRoundTrip time.Duration
+	// addedDelay follows what the round trips have above baseRoundTrip.
+	addedDelay admission.ConstantDelay
 }
 
 // failureDetector decides which peers are reachable. Every message counts as a heartbeat.

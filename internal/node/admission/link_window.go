@@ -11,26 +11,6 @@ import (
 // overflows before the window has shrunk from maxWindow.
 const maxCongestedWindow = 64
 
-// A delay above targetDelay is constant if it has varied by under one constantDelayDivisor in constantIntervalCount intervals.
-const constantDelayDivisor, constantIntervalCount = 8, 5
-
-// constantDelay recognizes a path that has become longer. A queue would have shrunk with the window, or overflowed and
-// caused retransmissions.
-type constantDelay struct {
-	// The delays of the last intervalCount intervals were from lowest to highest.
-	lowest, highest time.Duration
-	intervalCount   int
-}
-
-// observeInterval takes the shortest and the mean network delay of an interval.
-func (c *constantDelay) observeInterval(shortest, mean time.Duration) (isConstant bool) {
-	*c = constantDelay{min(c.lowest, shortest), max(c.highest, mean), c.intervalCount + 1}
-	if c.lowest <= targetDelay || c.highest-c.lowest >= c.lowest/constantDelayDivisor {
-		*c = constantDelay{shortest, mean, 1}
-	}
-	return c.intervalCount >= constantIntervalCount
-}
-
 // linkWindow limits the clients' calls while packets queue on the node's link. Replication shares that link, and its
 // connections yield to any loss, whereas the clients' datagrams do not. See journal/recovery-invariants.md.
 type linkWindow struct {

@@ -14,6 +14,8 @@ const (
 	minLinkQueueDelay = targetNetworkDelay * 3 / 4
 	// For linkQueueDuration after that, the slower round trips count too, because replication has a backlog.
 	linkQueueDuration = 2 * time.Second
+	// They do not if a delay above targetDelay has been constant for constantIntervalCount intervals.
+	constantIntervalCount = 5
 	// A limit starts at initialRateShare of the highest rate so far. It stays above minRateShare of that, which bounds the
 	// harm if the path has only become longer.
 	initialRateShare = 0.5
@@ -47,7 +49,7 @@ type packetSchedule[Source comparable] struct {
 	roundTripCount int
 	// linkDelay is the last interval's mean network delay until linkQueueExpiry, and otherwise 0.
 	linkDelay, linkQueueExpiry time.Duration
-	constantDelay              constantDelay
+	constantDelay              ConstantDelay
 	// The rates are in batches a second. rateLimit is 0 while there is none.
 	rate, peakRate, rateLimit float64
 	// The reservations of batches end at reservedUntil, and those of new clients at newClientsUntil.
@@ -77,7 +79,7 @@ func (p *packetSchedule[Source]) ObserveRoundTrip(now, roundTrip, queueDelay tim
 	if networkDelay >= minLinkQueueDelay {
 		p.linkQueueExpiry = now + linkQueueDuration
 	}
-	isConstant := p.constantDelay.observeInterval(networkDelay, networkDelay+meanRoundTrip-p.minRoundTrip)
+	isConstant := p.constantDelay.ObserveInterval(networkDelay, networkDelay+meanRoundTrip-p.minRoundTrip, targetDelay) >= constantIntervalCount
 	if p.linkDelay = 0; now < p.linkQueueExpiry && !isConstant {
 		p.linkDelay = max(meanRoundTrip-p.baseRoundTrip-queueDelay, 0)
 	}
