@@ -84,3 +84,6 @@ At an MTU of 9,000 the same bytes take a sixth of the packets, which was not mea
 `TestPeakCutZone` was at its limit: a p99 of 30.4 ms against 31.2, which these changes moved to 33.5 for its seed. Two other seeds had 25 to 28 ms with and without them.
 The owners of the other two zones were evened out only while the marked zone had a symptom, so after a short cut one kept twice the other's share. That now goes on throughout the probation,
 which took the busiest node from about 75% to 67% of its core, and the p99 to 27.7 ms, for 13 more handovers.
+
+The test stays near its limit by its design. It allows twice the calm p99 from 5 s after the cut, but the probation lasts for 30 s. Two zones then still own everything, and the busiest node uses 62 to 72% of its core instead of 42%.
+Four seeds met the limit 0 to 1 s after the cut's end.
