@@ -54,7 +54,7 @@ The workload is that of [the bug](bugs/busy-descendants-outlive-lease.md), on a 
 
 - A supervisor that has waited for a tenth of the TTL sends SIGKILL without SIGTERM.
 - A systemd unit with `SystemCallFilter=~@resources` must permit `sched_setattr`.
-- Another process that opens and closes the pipes through `/proc/PID/fd` kills the command. Listing them, as `lsof` does, opens nothing.
+- Another process that opens and closes the pipes through `/proc/PID/task/TID/fd` [kills the command](bugs/opening-supervisor-descriptors-kills-command.md). Listing them, as `lsof` does, opens nothing.
 - If the supervisor is killed, each reader's close signals the remaining ones again. That is quadratic, but follows the kill. An ordinary exit clears `O_ASYNC` first.
 - 2,000 processes in turn took 2.25 and 2.45 s instead of 2.04 and 2.18 s with the socket pairs.
 

@@ -24,3 +24,4 @@ It stays open that a supervisor which gets no CPU kills nothing. `none` still ne
 ## Test
 
 `TestKillDoesNotWaitForTheMutexOfTheGuard` and `TestSchedulingDelayAdvancesTheKill`. No test creates the load, which would disturb the others.
+The expected failure `TestCommandEndsBeforeNextHolderIfTheSupervisorGetsNoCPU` withholds the CPU with a ptrace stop instead.

@@ -14,8 +14,17 @@ From the code: `startDescriptorTable` locks a thread for each table. That consum
 
 ## Fix
 
-Open, and not attempted. Reserving a replacement thread with each table would abort too if the limit is reached just then. The reserve has to be sized from both limits at the start, or the number of tables bounded.
+Before the command starts, the supervisor reserves a thread for each table that it can need. That number follows from `ulimit -n` and the lowest of `ulimit -u`, the cgroups' `pids.max`, `pid_max` and `threads-max`.
+It is 24 for the limits above, and 0 or 1 for a hard `ulimit -n` of 524,288 and 125,000 processes. The workload then passed 3 of 3 runs.
+
+At most 64 tables are added, which cover about 20 times `ulimit -n` in descendants. The supervisor warns of more. A nested supervisor adds no table, because the outermost one guards the same processes.
+
+Rejected:
+
+- A replacement thread with each table. A fork does not wait for the supervisor, so the command can be at its limit long before the table is due.
+- A fixed large reserve. It would itself exceed a small `pids.max`.
+- Our first version, with up to 128 threads in nested supervisors too. Beside a compilation, only 54 nested locks started in 40 s, and 6 lost their leases. Each scan reads a file for each thread.
 
 ## Test
 
-None. It needs thousands of processes and a separate user.
+`TestSupervisorStartsNoThreadForManyDescendants` counts the threads before and after 600 descendants, so it needs no process limit.

@@ -14,8 +14,11 @@ From the code: each nested lock takes three descriptors from the spare quarter o
 
 ## Fix
 
-Open, and not attempted.
+All descriptors of a nested lock are now in blocks, which any table can hold. The first readers of its pipes are the two without an owner at the start of its first block, and other threads open them through `/proc/self/task`.
+One epoll instance, which every table has, reports the pidfds.
+
+CPU time is the next limit: an idle lock takes 2 to 3% of a core, so two cores run about 100.
 
 ## Test
 
-None. It needs over 100 concurrent locks.
+`TestManyNestedLocksShareTheListenerAtALowDescriptorLimit` nests 16 locks with 96 descriptors, and then kills the innermost one with its supervisor.

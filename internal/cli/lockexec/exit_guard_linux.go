@@ -23,21 +23,35 @@ const (
 // exitGuard makes the kernel kill the supervisor's descendants when the supervisor exits, however it does.
 type exitGuard struct {
 	warnings *warningQueue
+	// isNested is true if the outermost supervisor guards the same processes. This guard then omits those beyond one
+	// descriptor table, so that each nested lock need not reserve threads for more.
+	isNested bool
 	// hasEnded is true once all descendants are due for SIGKILL.
 	hasEnded atomic.Bool
+	// nestedExits is an epoll instance with the pidfd of each nested lock's supervisor. It is open in each table.
+	nestedExits int
 
 	mutex  sync.Mutex
 	tables *descriptorTables
 	// descendants includes the processes of nested locks.
 	descendants *killSwitch
 	isClosed    bool
-	// nestedSwitches has an entry for each running nested lock, by its ID. nestedCount includes the ended ones.
-	nestedSwitches map[uint64]*killSwitch
-	nestedCount    uint64
+	// nestedLocks has an entry for each running nested lock, by its ID. nestedCount includes the ended ones.
+	nestedLocks map[uint64]nestedLock
+	nestedCount uint64
 }
 
-func newExitGuard(warnings *warningQueue) (*exitGuard, error) {
-	tables, err := newDescriptorTables()
+// newExitGuard locks the calling goroutine to its thread. That goroutine must outlast the result.
+func newExitGuard(isNested bool, warnings *warningQueue) (*exitGuard, error) {
+	nestedExits, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	maxAddedCount := maxAddedTableCount
+	if isNested {
+		maxAddedCount = 0
+	}
+	tables, err := newDescriptorTables(maxAddedCount)
 	if err != nil {
 		return nil, err
 	}
@@ -45,16 +59,36 @@ func newExitGuard(warnings *warningQueue) (*exitGuard, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &exitGuard{warnings: warnings, tables: tables, descendants: descendants, nestedSwitches: map[uint64]*killSwitch{}}, nil
+	return &exitGuard{
+		warnings: warnings, isNested: isNested, nestedExits: nestedExits, tables: tables, descendants: descendants, nestedLocks: map[uint64]nestedLock{},
+	}, nil
 }
 
-// start guards commandPID, the processes that listener reports unless it is noListener, and those that periodic scans find.
-func (g *exitGuard) start(commandPID, listener int) {
-	g.addProcess(commandPID)
-	go g.scanPeriodically()
-	if listener != noListener {
-		go g.serveNotifications(listener)
+// startExitGuard guards commandPID, the processes that listener reports unless it is noListener, and those that periodic scans find.
+//
+// The main goroutine must call it, and gets its own descriptor table. /proc/PID/fd shows that table, so a process that opens
+// those files triggers no killSwitch. The main goroutine may then use only killAll and close, and may share no new descriptor.
+func startExitGuard(commandPID, listener int, isNested bool, warnings *warningQueue) (guard *exitGuard, _ error) {
+	if !isNested {
+		reserveThreads(baseThreadCount + countAddedTables())
 	}
+	_ = unshareDescriptorTable() // Before Linux 5.9, the pipes stay visible.
+	result := make(chan error)
+	go func() {
+		var err error
+		if guard, err = newExitGuard(isNested, warnings); err != nil {
+			result <- err
+			return
+		}
+		guard.addProcess(commandPID)
+		if listener != noListener {
+			go guard.serveNotifications(listener)
+		}
+		result <- nil
+		guard.scanPeriodically()
+	}()
+	err := <-result
+	return guard, err
 }
 
 // killAll kills the guarded processes, and each one that is found later. It must not wait for g.mutex, whose holder
@@ -69,7 +103,9 @@ func (g *exitGuard) close() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.isClosed = true
-	g.descendants.close()
+	var closing sync.WaitGroup
+	closing.Go(g.descendants.close) // The main thread lacks the descriptors.
+	closing.Wait()
 }
 
 func (g *exitGuard) scanPeriodically() {
@@ -103,8 +139,8 @@ func (g *exitGuard) removeExited() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.descendants.removeExited()
-	for _, nested := range g.nestedSwitches {
-		nested.removeExited()
+	for _, nested := range g.nestedLocks {
+		nested.descendants.removeExited()
 	}
 }
 
@@ -124,10 +160,10 @@ func (g *exitGuard) addVerifiedProcess(pid int, isDescendant func(pid int) bool)
 	err := errors.Join(g.descendants.addProcess(pid), g.addToNestedLock(pid))
 	if !isDescendant(pid) {
 		g.descendants.unbindProcess(pid)
-		for _, nested := range g.nestedSwitches {
-			nested.unbindProcess(pid)
+		for _, nested := range g.nestedLocks {
+			nested.descendants.unbindProcess(pid)
 		}
-	} else if err != nil && !errors.Is(err, syscall.ESRCH) {
+	} else if err != nil && !g.isNested && !errors.Is(err, syscall.ESRCH) {
 		g.warnings.add(unguardedWarning, fmt.Sprintf("process %d would survive if both lock and its supervisor were killed: %v", pid, err))
 	}
 	if g.hasEnded.Load() {

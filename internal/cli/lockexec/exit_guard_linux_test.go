@@ -18,7 +18,7 @@ func startGuardedChild(t *testing.T) (*exitGuard, *exec.Cmd) {
 	if err := child.Start(); err != nil {
 		t.Fatal(err)
 	}
-	guard, err := newExitGuard(newWarningQueue())
+	guard, err := newExitGuard(false, newWarningQueue())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,7 +2,6 @@ package lockexec
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"strconv"
@@ -12,8 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// slotsPerBlock slots are created at a time.
-const slotsPerBlock = 16
+const (
+	// slotsPerBlock slots are created at a time.
+	slotsPerBlock = 16
+	// descriptorsPerBlock includes a reader of each pipe at both ends.
+	descriptorsPerBlock = 2 * (slotsPerBlock + 2)
+)
 
 // These index the two pipes of a killSwitch, in the order in which their signals are sent.
 const (
@@ -31,8 +34,8 @@ var switchSignals = [2]syscall.Signal{stopIndex: syscall.SIGSTOP, killIndex: sys
 // Only trigger may run concurrently with another method.
 type killSwitch struct {
 	tables *descriptorTables
-	// pipes holds the first reader of each pipe.
-	pipes        [2]int
+	// pipePaths names the first reader of each pipe, at the start of the first block.
+	pipePaths    [2]string
 	blocks       []descriptorBlock
 	freeSlots    []switchSlot
 	membersByPID map[int]*switchMember
@@ -54,20 +57,25 @@ type switchMember struct {
 
 func newKillSwitch(tables *descriptorTables) (*killSwitch, error) {
 	k := &killSwitch{tables: tables, membersByPID: map[int]*switchMember{}}
-	for index := range k.pipes {
-		var ends [2]int
-		if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
-			closeDescriptors(k.pipes[:index])
-			return nil, os.NewSyscallError("pipe2", err)
-		}
-		unix.Close(ends[1])
-		k.pipes[index] = ends[0]
+	if err := k.addBlock(); err != nil {
+		k.close()
+		return nil, err
 	}
 	return k, nil
 }
 
+// createPipeAt replaces descriptor with the reader of a new pipe without a writer.
+func createPipeAt(descriptor int) error {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return os.NewSyscallError("pipe2", err)
+	}
+	unix.Close(ends[1])
+	return moveDescriptor(ends[0], descriptor)
+}
+
 func (k *killSwitch) openReader(pipeIndex int) (int, error) {
-	reader, err := unix.Open(fmt.Sprintf("/proc/self/fd/%d", k.pipes[pipeIndex]), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	reader, err := unix.Open(k.pipePaths[pipeIndex], unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	return reader, os.NewSyscallError("open", err)
 }
 
@@ -141,14 +149,18 @@ func (k *killSwitch) addBlock() error {
 		return k.openErr
 	}
 	pipeIndexes := append(slices.Repeat([]int{stopIndex, killIndex}, 1+slotsPerBlock), killIndex, stopIndex)
-	block, err := k.tables.reserveBlock(len(pipeIndexes))
+	block, err := k.tables.reserveBlock(descriptorsPerBlock)
 	if err != nil {
 		return err
 	}
 	k.blocks = append(k.blocks, block)
 	block.table.run(func() {
 		for index := 0; index < len(pipeIndexes) && k.openErr == nil; index++ {
-			k.openErr = k.openReaderAt(block.descriptors[index], pipeIndexes[index])
+			if descriptor, pipeIndex := block.descriptors[index], pipeIndexes[index]; k.pipePaths[pipeIndex] == "" {
+				k.pipePaths[pipeIndex], k.openErr = block.table.getPath(descriptor), createPipeAt(descriptor)
+			} else {
+				k.openErr = k.openReaderAt(descriptor, pipeIndex)
+			}
 		}
 	})
 	for index := 1; index <= slotsPerBlock && k.openErr == nil; index++ {
@@ -163,10 +175,9 @@ func (k *killSwitch) openReaderAt(descriptor, pipeIndex int) error {
 	if err != nil {
 		return err
 	}
-	if err := unix.Dup3(reader, descriptor, unix.O_CLOEXEC); err != nil {
-		return os.NewSyscallError("dup3", err) // Closing reader would signal the members.
+	if err := moveDescriptor(reader, descriptor); err != nil {
+		return err // Closing reader would signal the members.
 	}
-	unix.Close(reader)
 	_, signalErr := unix.FcntlInt(uintptr(descriptor), unix.F_SETSIG, int(switchSignals[pipeIndex]))
 	_, flagErr := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_ASYNC)
 	return os.NewSyscallError("fcntl", errors.Join(signalErr, flagErr))
@@ -185,5 +196,4 @@ func (k *killSwitch) close() {
 	for _, block := range k.blocks {
 		block.close()
 	}
-	closeDescriptors(k.pipes[:])
 }

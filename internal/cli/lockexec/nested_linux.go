@@ -23,9 +23,9 @@ const (
 
 // nestedLock is the outermost supervisor's record of another one.
 type nestedLock struct {
-	id uint64
-	// pidDescriptor becomes readable when that supervisor exits.
-	pidDescriptor int
+	descendants *killSwitch
+	// pidBlock has the pidfd of that supervisor.
+	pidBlock descriptorBlock
 }
 
 // registerWithEnclosingLock returns 0 unless an enclosing lock has the listener. The main thread must call it.
@@ -65,28 +65,54 @@ func readNestedID(pid int) (nestedID uint64) {
 	return nestedID
 }
 
-func (g *exitGuard) addNestedLock(supervisorPID int) (nestedLock, error) {
-	pidDescriptor, err := unix.PidfdOpen(supervisorPID, 0)
-	if err != nil {
-		return nestedLock{}, err
-	}
+// addNestedLock returns the ID of a new nested lock, which ends with the process supervisorPID.
+func (g *exitGuard) addNestedLock(supervisorPID int) (id uint64, err error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.nestedCount == 0 {
-		err = resumePeriodically(maxResumePeriod)
+		if err := resumePeriodically(maxResumePeriod); err != nil {
+			return 0, err
+		}
 	}
-	var nested *killSwitch
+	var nested nestedLock
+	if nested.pidBlock, err = g.tables.reserveBlock(1); err != nil {
+		return 0, err
+	}
+	id = firstNestedID + g.nestedCount
+	g.nestedCount++
+	nested.pidBlock.table.run(func() { err = g.watchExit(supervisorPID, nested.pidBlock.descriptors[0], id) })
 	if err == nil {
-		nested, err = newKillSwitch(g.tables)
+		nested.descendants, err = newKillSwitch(g.tables)
 	}
 	if err != nil {
-		unix.Close(pidDescriptor)
-		return nestedLock{}, err
+		nested.pidBlock.close()
+		return 0, err
 	}
-	id := firstNestedID + g.nestedCount
-	g.nestedSwitches[id] = nested
-	g.nestedCount++
-	return nestedLock{id, pidDescriptor}, nil
+	g.nestedLocks[id] = nested
+	return id, nil
+}
+
+// watchExit replaces descriptor with a pidfd of pid, for which g.nestedExits reports id once.
+func (g *exitGuard) watchExit(pid, descriptor int, id uint64) error {
+	pidDescriptor, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return os.NewSyscallError("pidfd_open", err)
+	}
+	if err := moveDescriptor(pidDescriptor, descriptor); err != nil {
+		return err
+	}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: int32(id), Pad: int32(id >> 32)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(g.nestedExits, unix.EPOLL_CTL_ADD, descriptor, &event))
+}
+
+// endExitedLocks ends the nested locks whose supervisors have exited.
+func (g *exitGuard) endExitedLocks() {
+	for events := make([]unix.EpollEvent, 1); ; {
+		if count, _ := unix.EpollWait(g.nestedExits, events, 0); count <= 0 { // After EINTR, g.nestedExits stays readable.
+			return
+		}
+		g.endNestedLock(uint64(events[0].Pad)<<32 | uint64(uint32(events[0].Fd)))
+	}
 }
 
 // addToNestedLock guards pid for the innermost nested lock that it runs under, if any. It requires g.mutex.
@@ -98,23 +124,24 @@ func (g *exitGuard) addToNestedLock(pid int) error {
 	if id < firstNestedID || id >= firstNestedID+g.nestedCount {
 		return nil
 	}
-	nested, isRunning := g.nestedSwitches[id]
-	if !isRunning {
-		var err error
-		if nested, err = newKillSwitch(g.tables); err != nil {
-			return err
-		}
-		defer nested.close()
+	if nested, isRunning := g.nestedLocks[id]; isRunning {
+		return nested.descendants.addProcess(pid)
 	}
-	return nested.addProcess(pid)
+	temporary, err := newKillSwitch(g.tables)
+	if err != nil {
+		return err
+	}
+	defer temporary.close()
+	return temporary.addProcess(pid)
 }
 
 // endNestedLock kills the processes of the nested lock id, unless it has ended before.
 func (g *exitGuard) endNestedLock(id uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if nested := g.nestedSwitches[id]; nested != nil {
-		nested.close()
-		delete(g.nestedSwitches, id)
+	if nested, isRunning := g.nestedLocks[id]; isRunning {
+		nested.descendants.close()
+		nested.pidBlock.close()
+		delete(g.nestedLocks, id)
 	}
 }

@@ -37,9 +37,9 @@ func requestNestedKill(uint64) {}
 
 type exitGuard struct{}
 
-func newExitGuard(*warningQueue) (*exitGuard, error) { return nil, errUnsupportedPlatform }
-
-func (*exitGuard) start(int, int) {}
+func startExitGuard(int, int, bool, *warningQueue) (*exitGuard, error) {
+	return nil, errUnsupportedPlatform
+}
 
 func (*exitGuard) killAll() {}
 

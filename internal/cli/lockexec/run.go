@@ -72,7 +72,7 @@ func NewSignalResult(number syscall.Signal) Result {
 // Run runs command until it exits, ctx ends or the lease is about to expire, and then kills its descendants.
 // Result.CleanupErr is also valid if Run fails. The process must start no other child during the call.
 func Run(ctx context.Context, command *exec.Cmd, config Config) (Result, error) {
-	reserveThreads()
+	reserveThreads(baseThreadCount)
 	monitor, err := startSignalMonitor()
 	if err != nil {
 		return Result{}, fmt.Errorf("starting the signal monitor: %w", err)
@@ -146,7 +146,7 @@ func (c Config) runWithMechanism(ctx context.Context, command *exec.Cmd, mechani
 			return result, nil
 		}
 		if state := supervisor.ProcessState; state != nil && state.Sys().(syscall.WaitStatus).Signal() == syscall.SIGSYS {
-			return result, newContainmentError("a system call filter has killed the supervisor, which also needs sched_setattr")
+			return result, newContainmentError("a system call filter has killed the supervisor, which also needs sched_setattr and close_range")
 		}
 		return result, fmt.Errorf("the supervisor ended before the command did: %v", supervisor.ProcessState)
 	}

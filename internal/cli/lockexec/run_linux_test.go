@@ -178,8 +178,8 @@ func TestSupervisorHasItsThreadsBeforeTheCommandStarts(t *testing.T) {
 	command.Stdout = output
 	config := newTestConfig(t, func() time.Time { return time.Now().Add(time.Hour) })
 	_, err := Run(t.Context(), command, config)
-	if count := len(strings.Fields(output.String())); err != nil || count <= reservedThreadCount {
-		t.Errorf("%d threads and error %v, expected over %d", count, err, reservedThreadCount)
+	if count := len(strings.Fields(output.String())); err != nil || count <= baseThreadCount {
+		t.Errorf("%d threads and error %v, expected over %d", count, err, baseThreadCount)
 	}
 }
 

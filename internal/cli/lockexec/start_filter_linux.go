@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 	"syscall"
 	"unsafe"
 
@@ -107,19 +106,11 @@ func installStartFilter() (listener int, _ error) {
 func (g *exitGuard) serveNotifications(listener int) {
 	// This only shortens the wait, on kernels that have it.
 	_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
-	var nestedLocks []nestedLock
 	for {
-		events := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
-		for _, nested := range nestedLocks {
-			events = append(events, unix.PollFd{Fd: int32(nested.pidDescriptor), Events: unix.POLLIN})
-		}
+		events := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}, {Fd: int32(g.nestedExits), Events: unix.POLLIN}}
 		_, _ = unix.Poll(events, -1) // After EINTR, no event is set.
-		for index, event := range slices.Backward(events[1:]) {
-			if event.Revents != 0 {
-				unix.Close(nestedLocks[index].pidDescriptor)
-				g.endNestedLock(nestedLocks[index].id)
-				nestedLocks = slices.Delete(nestedLocks, index, index+1)
-			}
+		if events[1].Revents != 0 {
+			g.endExitedLocks()
 		}
 		if events[0].Revents&unix.POLLHUP != 0 {
 			return
@@ -132,9 +123,8 @@ func (g *exitGuard) serveNotifications(listener int) {
 		response := notificationResponse{id: request.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 		switch {
 		case request.call.isNestedRequest(registrationLength):
-			if nested, err := g.addNestedLock(int(request.threadID)); err == nil {
-				nestedLocks = append(nestedLocks, nested)
-				response.value, response.flags = int64(nested.id), 0
+			if id, err := g.addNestedLock(int(request.threadID)); err == nil {
+				response.value, response.flags = int64(id), 0
 			}
 		case request.call.isNestedRequest(killRequestLength):
 			g.endNestedLock(request.call.arguments[0])

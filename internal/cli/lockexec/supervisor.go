@@ -33,7 +33,7 @@ type supervisor struct {
 // runSupervisor runs the command that socket describes, and reports there. Its descendants are killed before it exits.
 func runSupervisor(socket io.ReadWriter, mechanism Containment, machine *clock.Machine) error {
 	signals, _ := CatchSignals()
-	reserveThreads()
+	reserveThreads(baseThreadCount)
 	s := &supervisor{mechanism: mechanism, machine: machine, encoder: gob.NewEncoder(socket), warnings: newWarningQueue()}
 	s.signals = signals
 	decoder := gob.NewDecoder(socket)
@@ -97,11 +97,10 @@ func (s *supervisor) runCommand(updates <-chan *updateMessage) error {
 		return deniedError(err.Error())
 	}
 	if s.mechanism == ContainmentSeccomp || s.mechanism == ContainmentTrace {
-		if s.guard, err = newExitGuard(s.warnings); err != nil {
+		if s.guard, err = startExitGuard(starter.pid, listener, nestedID != 0, s.warnings); err != nil {
 			reaper.stop()
 			return deniedError(err.Error())
 		}
-		s.guard.start(starter.pid, listener)
 	}
 	// With ContainmentNone the kill is a traversal, which short turns on the CPU would prolong.
 	if s.tree.hasPauses = s.mechanism != ContainmentNone; s.tree.hasPauses {
