@@ -88,7 +88,7 @@ In the simulator's `fleet-reconnect`, which lacks CPU time and not packets, ever
 
 Near the CPU's limit, the rules gain little. In the simulator, 12,000 handles on three nodes at over 90% of their capacity lost 67 and 88 leases after a cut of 9 s, against 138 and 150 with 0.4.0. With 10,950 they lost 14 and 71, against 33 and 24.
 The resent renewal extends its lease only from its first attempt, so every lease needs two within 11 s, and those of a client with many at one owner wait behind a window of 1. Deferring resends by the measured queue gave 61 and 73.
-A handle could start a new renewal at the end of an isolation instead, which halves that need. That is untried.
+That explanation was wrong: [the node's order of turns](bugs/urgent-renewal-waits-behind-newer-one.md) caused those losses.
 
 On real processes, 75,000 handles on three nodes that share one core lost none in a cut of 5 s, beside none with the earlier rules. But one unpaired run lost 70,817. Its nodes received half as many packets
 before the cut, so its cores were probably slower, but we did not show that. A traced run lost 13,852, beside 25 for the untraced earlier build; the trace had stalled its generator for seconds.

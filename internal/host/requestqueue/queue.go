@@ -93,9 +93,11 @@ type flow[T any] struct {
 	// rank orders the turns of a tenant's flows. sequence breaks ties.
 	rank     time.Duration
 	sequence uint64
-	deficit  int
-	entries  fifo.Queue[entry[T]]
-	copies   fifo.Queue[byte]
+	// heapIndex is the flow's index in its tenant's turns, unless it has the turn.
+	heapIndex int
+	deficit   int
+	entries   fifo.Queue[entry[T]]
+	copies    fifo.Queue[byte]
 }
 
 // entry has no Payload if that is in its flow's copies.
@@ -127,6 +129,9 @@ func (q *Queue[T]) Push(request *Request[T]) (isQueued bool) {
 		target.deficit = 0
 		owner.flows[request.Connection] = target
 		q.scheduleTurn(owner, target, request.ArrivedAt, request.QueuedMs)
+	} else if request.QueuedMs != 0 && target != owner.current {
+		// A connection's requests keep their order, so the earlier ones take the turn of a later one that has waited longer.
+		owner.turns.lowerRank(target, getRank(request.ArrivedAt, request.QueuedMs))
 	}
 	added := entry[T]{Request: *request}
 	if len(request.Payload) <= MaxCopiedBytes {
@@ -156,8 +161,12 @@ func (q *Queue[T]) addTenant(c *class[T], key tenantKey) *tenant[T] {
 // renewals than others gets more turns, because they wait longer in its client.
 func (q *Queue[T]) scheduleTurn(owner *tenant[T], target *flow[T], now time.Duration, queuedMs uint32) {
 	q.lastSequence++
-	target.rank, target.sequence = now-time.Duration(queuedMs)*time.Millisecond, q.lastSequence
+	target.rank, target.sequence = getRank(now, queuedMs), q.lastSequence
 	heap.Push(&owner.turns, target)
+}
+
+func getRank(now time.Duration, queuedMs uint32) time.Duration {
+	return now - time.Duration(queuedMs)*time.Millisecond
 }
 
 // StartRound precedes the requests that a host passes on at once. Once no other request waits, the round still takes

@@ -90,6 +90,21 @@ func TestRenewalThatHasWaitedInItsClientGoesFirst(t *testing.T) {
 	}
 }
 
+func TestRenewalThatHasWaitedInItsClientAdvancesTheTurnOfItsConnection(t *testing.T) {
+	var q Queue[byte]
+	for index, label := range []byte("abcde") {
+		push(&q, label, 1, host.Connection(index), api.RequestSummary{Class: renewal, QueuedMs: uint32(4000 - 1000*index)})
+	}
+	push(&q, 'E', 1, 4, api.RequestSummary{Class: renewal, QueuedMs: 3500})
+	push(&q, 'B', 1, 1, api.RequestSummary{Class: renewal, QueuedMs: 1})
+	push(&q, 'D', 1, 3, api.RequestSummary{Class: renewal, QueuedMs: 9000})
+	labels := pop(t, &q, 1)
+	push(&q, 'X', 1, 3, api.RequestSummary{Class: renewal, QueuedMs: 10_000}) // Its connection has the turn.
+	if labels = append(labels, pop(t, &q, 8)...); string(labels) != "dDXaeEbBc" {
+		t.Errorf("the order is %s, expected dDXaeEbBc", labels)
+	}
+}
+
 func TestOnlyExpiredRequestCostsNothing(t *testing.T) {
 	for timeoutMs, isExpired := range map[uint32]bool{0: false, 999: true, 1000: false} {
 		var q Queue[byte]

@@ -40,31 +40,3 @@ func TestClusterAtAPacketLimitRecoversFromAClientOutage(t *testing.T) {
 		p.finishLoad(p.now)
 	}}, cmp.Or(*seedCount, 1))
 }
-
-func TestFleetNearTheCPULimitKeepsItsHandlesInAnOutage(t *testing.T) {
-	skipOnFewCores(t)
-	t.Parallel()
-	issue := xfail.MarkIntermittent(t)
-	runSeeds(t, Scenario{run: func(s *simulation) { s.runOutageNearTheCPULimit(issue.Errorf) }}, cmp.Or(*seedCount, 1))
-}
-
-func TestFleetNearTheCPULimitKeepsItsHandlesInAnOutageWithOtherSeeds(t *testing.T) {
-	skipOnFewCores(t)
-	runUntilSymptom(t, xfail.Mark(t), (*simulation).runOutageNearTheCPULimit)
-}
-
-func (s *simulation) runOutageNearTheCPULimit(report func(format string, arguments ...any)) {
-	const outage = 9 * time.Second
-	options := getPeakOptions()
-	options.nodesPerZone, options.partitionCount, options.workerCount, options.slowdown, options.readShare = 1, 16, 800, 30, 0
-	p := s.startPeak(options, zoneCount, zoneCount)
-	p.startSustainedLoad()
-	p.clientSite.setFault(pathFault{isCut: true}, p.zones...)
-	p.runFor(outage)
-	p.clientSite.setFault(pathFault{}, p.zones...)
-	p.runFor(p.config.leaseTTL)
-	p.finishLoad(p.now)
-	if p.lossCount > 0 {
-		report("%d leases have ended after an outage of %v, expected none", p.lossCount, outage)
-	}
-}

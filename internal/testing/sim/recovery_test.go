@@ -37,3 +37,21 @@ func TestFleetAtAPacketLimitKeepsItsLeasesAndRecoversFromAnOutage(t *testing.T) 
 		s.limitPackets(1_000_000)
 	}}, cmp.Or(*seedCount, 1))
 }
+
+func TestFleetNearTheCPULimitKeepsItsHandlesInAnOutage(t *testing.T) {
+	const outage = 9 * time.Second
+	skipOnFewCores(t)
+	t.Parallel()
+	runSeeds(t, Scenario{run: func(s *simulation) {
+		options := getPeakOptions()
+		options.nodesPerZone, options.partitionCount, options.workerCount, options.slowdown, options.readShare = 1, 16, 800, 30, 0
+		p := s.startPeak(options, zoneCount, zoneCount)
+		p.startSustainedLoad()
+		p.clientSite.setFault(pathFault{isCut: true}, p.zones...)
+		p.runFor(outage)
+		p.clientSite.setFault(pathFault{}, p.zones...)
+		p.runFor(p.config.leaseTTL)
+		p.finishLoad(p.now)
+		s.require(p.lossCount == 0, "%d leases have ended after an outage of %v, expected none", p.lossCount, outage)
+	}}, cmp.Or(*seedCount, 1))
+}
