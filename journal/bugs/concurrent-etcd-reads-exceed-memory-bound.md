@@ -33,6 +33,8 @@ Each figure is one run of 8 s with three nodes. The runs before had two cores, a
 | gRPC, 100 clients list 80 MiB | 654 | 596 | 20 of 168 | 60 of 137 |
 | gRPC, 500 clients send 4,032 nested ranges | 2,102 | 784 | 0 of 500 | 58 of 3,788 |
 
+On two cores, 15 JSON watchers with `prev_kv` got a deletion of 200 MB after 14 s instead of 26 s. 150 got all events after 177 s, with a peak of 536 MiB.
+
 ## What failed
 
 | Attempt | Result |
