@@ -37,3 +37,6 @@ Revisions and incarnations then take 9 bytes instead of 5: 8 more in each messag
 ## Test
 
 `TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning`, with and without a lost doubt. `TestNodeKeepsRunningIfARollbackWithoutADoubtLosesItsIncarnation` is an expected failure.
+
+At commit `0453bb8f`, 3 of 4,975 new seeds of `random-rollbacks`, which also restores markers, ended with that exit: 92400363, 92501701 and 92600234.
+None gave a wrong answer, nor did 4,875 of `random-rollbacks-with-disk-loss`, 4,925 of `random`, and 7,125 of the three other random scenarios.

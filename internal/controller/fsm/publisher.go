@@ -169,6 +169,12 @@ func (m *mapPublisher) addSealedNodes(builder *updateBuilder, n *state.Node) {
 			for _, sealed := range m.health.ListSealedNodes(p) {
 				builder.addNode(sealed)
 			}
+			// A member of a superseded target returns that epoch to a seal, but does not report it after a restart.
+			for _, id := range p.TargetMembers {
+				if !slices.Contains(p.Info.Target.Members, id) {
+					builder.addNode(m.GetNode(id))
+				}
+			}
 		}
 	}
 }
