@@ -49,6 +49,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Zones: placement, repair and the return](zones.md)
 - [The return of a zone with much data](zone-return.md)
 - [Survivors that cannot bear their share](stragglers.md)
+- [Two invariants for repairs and drains](placement-invariants.md)
 - [Checks before an operator proceeds](safe-to-stop.md)
 - [A new controller group, and a registry that the nodes can rebuild](controller-recovery.md)
 - [Losing and rolling back the controller on real processes](controller-faults.md)
@@ -70,7 +71,6 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Renewals during a mass expiry](mass-expiry.md)
 - [The lock queue](lock-queue.md)
 - [Supervising a locked command](lock-supervision.md)
-- [Letting the kernel end the descendants of a locked command](lock-containment.md)
 - [Fences for keys of any tag](fences.md)
 - [Ordering an unknown write that has an idempotency key](unknown-keyed-writes.md)
 - [Telling an abandoned HTTP or gRPC write from a new one](abandoned-writes.md)
@@ -140,6 +140,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [A review of tickets, datagrams and TLS resumption](ticket-review.md)
 - [Connections without a handshake](joined-connections.md)
 - [Withdrawing a planted cluster key, and authenticating heartbeats](key-withdrawal.md)
+- [Cluster keys that last for minutes](short-lived-keys.md)
 - [Where a request's time goes on separate machines](peer-packets.md)
 - [The roofline of a request](roofline.md)
 - [The speed of a wide cluster](wide-cluster.md)
@@ -171,6 +172,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [The reconnection of Python and Java fleets](native-reconnection.md)
 - [Congestion that all nodes share](congestion-and-owners.md)
 - [A zone's loss and return at a packet limit](zone-at-a-packet-limit.md)
+- [Two regressions at full size](relief-at-full-size.md)
 
 ## Testing and measuring
 

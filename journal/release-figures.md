@@ -28,6 +28,17 @@ An earlier round had 12 to 27% of steal time, so all its 8 runs were invalid. 0.
 **We had expected 900,000 to hold,** because [runs of 20 s](thread-pool.md#the-result) had a p99 of 6.4 to 9.9, and one of 60 s held 950,000. The median has also risen since, from 3.2 to 4.6, and 0.3.0's p99 at 650,000 from 8 to 11.
 So the host explains at least a part. We did not run that build beside this one, and cannot exclude a regression.
 
+## A build of 0.5.0 beside 0.4.0
+
+`fleet` with TLS ran at 800,000 ops/s on one quiet machine, alternating with 0.4.0, three times each. The build was `8cb3374b` or near it: the exact commit was not recorded.
+
+| Build | Read p99 of the valid runs | Of the invalid ones |
+|---|---|---|
+| 0.5.0 | 9.1 | 23\*, 42\* |
+| 0.4.0 | 9.0, 10.2 | 327\* |
+
+Those are too few valid runs for a conclusion.
+
 ## Choosing the rates
 
 Single runs of 10 to 15 s, with `ce433024` and the new build profile. The cells have the worse p99.
