@@ -136,7 +136,10 @@ public final class Lease implements AutoCloseable {
         return commit(new Transaction().ifFence(otherKey, key, token).put(otherKey, value));
     }
 
-    /** Ends the handle, and then frees the lease. Stop the work first. After a failure, the lease expires by itself. */
+    /**
+     * Ends the handle, and then frees the lease. Stop the work first. After a failure, the lease expires by itself,
+     * or is released later if it has a session.
+     */
     public CompletableFuture<Void> release() {
         return giveUp(createRequest(Operation.LEASE_RELEASE));
     }
