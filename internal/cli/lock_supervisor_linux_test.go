@@ -38,12 +38,12 @@ func TestSupervisorStartsNoThreadForManyDescendants(t *testing.T) {
 // Each lock runs the next one, so the innermost command runs while all of them do.
 func TestManyNestedLocksShareTheListenerAtALowDescriptorLimit(t *testing.T) {
 	requireDescriptorTables(t)
-	requireCommand(t, "prlimit --nofile=96 true")
+	requireCommand(t, "prlimit --nofile=80 true")
 	var nestedLocks strings.Builder
 	for index := range 16 {
 		fmt.Fprintf(&nestedLocks, `"$0" lock k%d --ttl 1h -- `, index)
 	}
-	process := newShell(t).startScript(`exec prlimit --nofile=96 ` + nestedLocks.String() + `sh -c 'echo $PPID; (setsid sleep 40 &); echo ready; sleep 40' 2>&1`)
+	process := newShell(t).startScript(`exec prlimit --nofile=80 ` + nestedLocks.String() + `sh -c 'echo $PPID; (setsid sleep 40 &); echo ready; sleep 40' 2>&1`)
 	supervisor := parsePID(t, process.token)
 	expectText(t, process.readLine(t), "ready\n")
 	stat, err := readProcessStat(supervisor)
@@ -52,6 +52,12 @@ func TestManyNestedLocksShareTheListenerAtALowDescriptorLimit(t *testing.T) {
 	}
 	killWithSupervisor(t, stat.PPID)
 	process.expectExit(t, 128+int(syscall.SIGKILL), "")
+}
+
+func TestLockRunsAlthoughNoFullBlockOfDescriptorsFits(t *testing.T) {
+	requireContainment(t, "seccomp")
+	requireCommand(t, "prlimit --nofile=40 true")
+	newShell(t).startScript(`exec prlimit --nofile=40 "$0" lock k -- echo ready`).expectExit(t, 0, "")
 }
 
 func readProcessStat(pid int) (procfs.ProcStat, error) {

@@ -21,4 +21,5 @@ CPU time is the next limit: an idle lock takes 2 to 3% of a core, so two cores r
 
 ## Test
 
-`TestManyNestedLocksShareTheListenerAtALowDescriptorLimit` nests 16 locks with 96 descriptors, and then kills the innermost one with its supervisor.
+`TestManyNestedLocksShareTheListenerAtALowDescriptorLimit` nests 16 locks with 80 descriptors, and then kills the innermost one with its supervisor.
+`TestLockRunsAlthoughNoFullBlockOfDescriptorsFits` covers a mistake in the first version of this fix, whose first block did not fit under a `ulimit -n` of 40.

@@ -14,6 +14,8 @@ import (
 const (
 	// slotsPerBlock slots are created at a time.
 	slotsPerBlock = 16
+	// firstBlockSlotCount is small, because the command does not start unless that block fits under RLIMIT_NOFILE.
+	firstBlockSlotCount = 2
 	// descriptorsPerBlock includes a reader of each pipe at both ends.
 	descriptorsPerBlock = 2 * (slotsPerBlock + 2)
 )
@@ -57,7 +59,7 @@ type switchMember struct {
 
 func newKillSwitch(tables *descriptorTables) (*killSwitch, error) {
 	k := &killSwitch{tables: tables, membersByPID: map[int]*switchMember{}}
-	if err := k.addBlock(); err != nil {
+	if err := k.addBlock(firstBlockSlotCount); err != nil {
 		k.close()
 		return nil, err
 	}
@@ -96,7 +98,7 @@ func (k *killSwitch) addProcess(pid int) error {
 	member, isKnown := k.membersByPID[pid]
 	if !isKnown {
 		if len(k.freeSlots) == 0 {
-			if err := k.addBlock(); err != nil {
+			if err := k.addBlock(slotsPerBlock); err != nil {
 				return err
 			}
 		}
@@ -142,14 +144,14 @@ func (k *killSwitch) removeExited() {
 	}
 }
 
-// addBlock adds free slots. An exit closes descriptors in ascending or descending order, and the first reader of a pipe
+// addBlock adds slotCount free slots. An exit closes descriptors in ascending or descending order, and the first reader of a pipe
 // that it closes gets no signal. So both ends of a block are readers without an owner, with those for SIGSTOP outermost.
-func (k *killSwitch) addBlock() error {
+func (k *killSwitch) addBlock(slotCount int) error {
 	if k.openErr != nil {
 		return k.openErr
 	}
-	pipeIndexes := append(slices.Repeat([]int{stopIndex, killIndex}, 1+slotsPerBlock), killIndex, stopIndex)
-	block, err := k.tables.reserveBlock(descriptorsPerBlock)
+	pipeIndexes := append(slices.Repeat([]int{stopIndex, killIndex}, 1+slotCount), killIndex, stopIndex)
+	block, err := k.tables.reserveBlock(len(pipeIndexes))
 	if err != nil {
 		return err
 	}
@@ -163,7 +165,7 @@ func (k *killSwitch) addBlock() error {
 			}
 		}
 	})
-	for index := 1; index <= slotsPerBlock && k.openErr == nil; index++ {
+	for index := 1; index <= slotCount && k.openErr == nil; index++ {
 		k.freeSlots = append(k.freeSlots, switchSlot{block.table, [2]int(block.descriptors[2*index:])})
 	}
 	return k.openErr
