@@ -18,7 +18,7 @@ With `namespace` the supervisor calls `kill(-1)` instead of waiting for its own 
 | A pipe with a writer, whose close is the trigger | An exit that closes the readers first signals nobody. Before Linux 5.6, closing any reader is a trigger anyway. |
 | Only SIGKILL, parents first | The consumer of a pipeline is no parent of its producer. |
 | The pipes before the end of the tracing thread | The scans had not found every worker yet, and 1 of 5 rounds overlapped. |
-| A timer in the kernel that needs no CPU for the supervisor | We found none that an unprivileged process in a container can aim at many processes. |
+| A timer in the kernel that needs no CPU for the supervisor | We found none that an unprivileged process in a container can aim at many processes. For one process there is [a TCP timer](#a-timer-for-each-process). |
 | `trace` as the default again | It loses output without any fault, and with a TTL of 2 s its kill is no earlier. |
 
 ## The wait for the CPU
@@ -49,6 +49,15 @@ The workload is that of [the bug](bugs/busy-descendants-outlive-lease.md), on a 
 | **Final: only the earlier kill** | `none` | 0 of 8 | -1,119 to -72 |
 
 `none` omits the first two measures: its kill is a traversal, which they prolong. With 1,000 workers and the default TTL, one round of `seccomp` ended 1.9 s early; 0.4.0 had 2.3 to 3.1 s in three. The samples are small.
+
+## A timer for each process
+
+A socket that connects to a full backlog on the loopback interface fails after its `TCP_USER_TIMEOUT`. With `O_ASYNC` and `F_SETSIG`, the kernel's timer then kills its owner, and no thread of the supervisor has to run.
+In a trial with one idle process, a timeout of 1.5 s killed it after 1.516 s. After a change to 2.7 s, it was 2.719 s.
+
+We did not build on it. A socket has one owner, so each renewal needs a call for each descendant, from the process that lacks CPU time. If it is late, some workers die although the lease is renewed, and others can react.
+The connection attempt also ends after its last retransmission, and needs a loopback interface without a firewall. A descendant that the starved supervisor has not yet seen would have no timer.
+So a supervisor without CPU time still kills nothing, like one on a frozen machine, and only a check of the token covers both.
 
 ## Costs
 

@@ -67,6 +67,17 @@ A child whose report is unanswered gets `ENOSYS`, and runs on. PID 1 of a namesp
 the sockets of a user namespace's root do not kill its other users. Tracing covers all three, so they are regressions. We accept them, because they take two simultaneous kills, while tracing lost output without a fault.
 Keeping the listener open in the descendants would freeze such a child, but it would then hold the job's pipes for ever.
 
+A second review found no way to close these. Once both are dead, only a kill that was prepared earlier can act, and a new child has no PID to prepare it for. We built none of the following:
+
+| Option | Why it does not suffice |
+|---|---|
+| A process group as the owner of a pipe's reader | It includes new children atomically. But they are in the caller's group unless the command changes that. |
+| A third process that keeps the listener, and kills whatever reports | `pkill -9 -f lock` and the like, which kill two processes, kill three too. A raw `clone` reports nothing. |
+| `cgroup.kill` | No exit triggers it, and a default container has no writable cgroup. |
+| A parent-death signal | A fork clears it. |
+
+Only a PID namespace and a tracer are inherited and end with their process. Both remain as modes.
+
 We ran no container runtime. A filter that denies `ptrace`, `unshare` and `mount` stood in for one. Where a filter denied `seccomp`, or killed for it, `lock` traced, with its message. Nothing ran on arm64, where no reported call is fatal.
 
 ## Cost
