@@ -208,8 +208,8 @@ func (l *Lease) IsShared() bool { return l.core.IsShared() }
 func (l *Lease) ClusterID() uint64 { return l.core.ClusterID() }
 
 // Context returns a context that is cancelled when the lease ends, before anyone else can acquire it unless an
-// administrator revokes it with Immediately, or another client ends it with its token. After a suspend of the machine, that takes up to 40 ms.
-// Its context.Cause is the result of Err.
+// administrator revokes it with Immediately, or another client ends it with its token.
+// After a suspend of the machine, the cancellation takes up to 40 ms. Its context.Cause is the result of Err.
 func (l *Lease) Context() context.Context { return leaseContext{l.ctx, l} }
 
 // Err returns nil if the lease is valid at this moment, by the clock. Otherwise it returns, for ever,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -73,6 +74,42 @@ func TestDeletesMakeRoomUnderTheMemoryQuota(t *testing.T) {
 	}
 	if status := newCluster(t).fillAndEmptyStore(30, 5000, ""); status != api.Status_STATUS_OK {
 		t.Errorf("put after deletes that leave spare pages: %v, expected OK", status)
+	}
+}
+
+func TestRemovalsMakeRoomBeyondTheBudgetOfSmallOutcomes(t *testing.T) {
+	const quotaBytes = 8 << 20
+	issue := xfail.Mark(t)
+	c := newCluster(t)
+	owner := c.machines[0]
+	// Each result is small, and together they exceed the 64 MiB that about 600,000 plain deletes would take.
+	key := []byte("removed")
+	transaction := &api.Transaction{Operations: []*api.TransactionOperation{
+		{Operation: api.Operation_OPERATION_PUT, Key: key, Value: make([]byte, 3800)},
+		{Operation: api.Operation_OPERATION_GET, Key: key},
+		{Operation: api.Operation_OPERATION_DELETE, Key: key},
+	}}
+	for index := range 22_000 {
+		if index == 12_000 { // The outcomes are still within the budget.
+			owner.node.SetMemoryQuota(quotaBytes)
+			c.settle(c.machines, settleDuration)
+			c.requirePut(c.machines, string(key), api.Status_STATUS_OK)
+			owner.node.SetMemoryQuota(0)
+		}
+		c.sendRequest(owner, &api.Request{
+			Operation: api.Operation_OPERATION_TRANSACTION, Transaction: transaction, IdempotencyKey: fmt.Append(nil, index),
+		}, "transaction")
+		if index%250 == 0 {
+			c.settle(c.machines, 10*time.Millisecond)
+			c.sent = nil
+		}
+	}
+	owner.node.SetMemoryQuota(quotaBytes)
+	c.settle(c.machines, settleDuration)
+	sent := c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: key}, "put")
+	c.settle(c.machines, settleDuration)
+	if sent.response.GetStatus() == api.Status_STATUS_QUOTA_EXCEEDED {
+		issue.Errorf("put into a store without keys: %v, expected OK", sent.response.Status)
 	}
 }
 

@@ -23,4 +23,4 @@ None: the bug is open. The client could drop the children for a parent with a hi
 ## Outcome
 
 A client whose requests for a child have been redirected without a route for 3 s forgets the routes under that root, and looks them up again. The test passes.
-A list or a watch that it has started on the lost children is not moved to the parent, and must be started again.
+A list or a watch that it has started on the lost children is not moved to the parent, and must be started again. `TestWatchReturnsToTheParentOfALostSplit` is the expected failure for the watch.

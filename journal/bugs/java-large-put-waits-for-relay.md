@@ -23,4 +23,4 @@ If only the old connection is dead, or a proxy accepts the new one, the put stil
 
 ## Test
 
-`PathTest.largePutUsesARelayIfThePathToItsOwnerIsCut`
+`PathTest.largePutUsesARelayIfThePathToItsOwnerIsCut`. The remainder has the expected failure `PathTest.largePutLeavesADeadConnectionWithinTheBoundOfAFailover`.

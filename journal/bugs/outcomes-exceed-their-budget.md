@@ -19,4 +19,5 @@ A node keeps each outcome for 11 minutes, because it does not learn that the cal
 
 ## Test
 
-`TestImmediateRetryOfALargeTransactionHasItsOutcomeOnASmallNode` is an expected failure. The deletes have no expected failure. [The journal](../outcome-budget.md) has the tests of both limits.
+`TestImmediateRetryOfALargeTransactionHasItsOutcomeOnASmallNode` and `TestRemovalsMakeRoomBeyondTheBudgetOfSmallOutcomes` are expected failures.
+The second fills the budget with transactions that read and delete a value of under 4 KiB, because 600,000 deletes would take too long. [The journal](../outcome-budget.md) has the tests of both limits.

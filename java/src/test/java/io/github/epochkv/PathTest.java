@@ -107,6 +107,44 @@ class PathTest extends ClusterTestBase {
         }
     }
 
+    @Test
+    void largePutLeavesADeadConnectionWithinTheBoundOfAFailover() throws Exception {
+        String owner = cluster.findOwnerAddress(key);
+        SlowRelay path = new SlowRelay(owner, 0);
+        String others = String.join(",", Stream.of(cluster.endpoints.split(",")).filter(node -> !node.equals(owner)).toList());
+        try (Client distant = Client.builder(others + "," + path.address).tlsDirectory(cluster.adminDirectory).tcpOnly().build()) {
+            callOnLoop(distant, () -> distant.engine.pool.peers.put(owner, distant.engine.pool.getPeer(path.address)));
+            distant.put(key, "x").join();
+            waitUntil(() -> distant.get(key).join().isPresent()
+                    && callOnLoop(distant, () -> distant.engine.pool.getPeer(owner).connection.isUsable()));
+            path.cutOpenConnections();
+            long startTime = System.nanoTime();
+            assertTrue(distant.withTimeout(Duration.ofSeconds(40)).put(key, new byte[1_000_000]).join() > 0);
+            long durationMillis = (System.nanoTime() - startTime) / Clock.MILLISECOND;
+            KnownIssue.expectSymptom(durationMillis > 10_000, "the put took " + durationMillis + " ms, expected at most 10,000");
+        } finally {
+            path.close();
+        }
+    }
+
+    @Test
+    void readThatIsHeldForHalfOfItsTimeoutYields() {
+        Call answered = readKey(client);
+        CompletableFuture<Call> result = new CompletableFuture<>();
+        Engine engine = client.engine;
+        Call.State initialState = callOnLoop(client, () -> {
+            Response overload = new Response();
+            overload.window = 1;
+            overload.retryAfterMillis = 1500;
+            answered.route.getOwner().throttle.recordResponse(answered, overload);
+            Call read = new Call(new Request(Operation.GET, key), engine.loop.now + 3 * Clock.SECOND, result::complete);
+            engine.start(read);
+            return read.state;
+        });
+        assertEquals(Call.State.HELD, initialState);
+        KnownIssue.expectSymptom(!result.join().request.isBackground, "the held read has the class of new calls, expected the background class");
+    }
+
     /** An earlier outage leaves such sessions, and marks their nodes as busy. */
     @Test
     void sessionsWithCutNodesDoNotDelayTheSearchForARelay() throws Exception {

@@ -20,6 +20,8 @@ final class SlowRelay {
     private final List<Socket> silentSockets = new ArrayList<>();
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private volatile boolean isCut;
+    /** Each connection that has opened before the last increment drops its requests. */
+    private final AtomicLong cutCount = new AtomicLong();
 
     /** It accepts the first silentCount connections, and then neither reads nor closes them. */
     SlowRelay(String nodeAddress, int silentCount) throws IOException {
@@ -50,6 +52,11 @@ final class SlowRelay {
         }
     }
 
+    /** Drops all further requests of the open connections, and relays new connections. */
+    void cutOpenConnections() {
+        cutCount.incrementAndGet();
+    }
+
     void close() {
         try {
             listener.close();
@@ -60,10 +67,11 @@ final class SlowRelay {
 
     private Void copyRequests(Socket client, Socket node) throws IOException, InterruptedException {
         try (client; node) {
+            long initialCutCount = cutCount.get();
             byte[] buffer = new byte[2000];
             int count = client.getInputStream().read(buffer);
             while (count > 0 && !listener.isClosed()) {
-                node.getOutputStream().write(buffer, 0, isCut ? 0 : count);
+                node.getOutputStream().write(buffer, 0, isCut || cutCount.get() > initialCutCount ? 0 : count);
                 sentBytes.addAndGet(count);
                 Thread.sleep(20);
                 count = client.getInputStream().read(buffer);
