@@ -105,7 +105,7 @@ func (s *Server) serveUnary(ctx context.Context, request proto.Message, handler 
 	if sender.releasePages(); err != nil {
 		return nil, err
 	}
-	if response, err = gateway.EncodeCountedResponse(ctx, response.(proto.Message), !sender.hasWritten); err != nil {
+	if response, err = gateway.EncodeCountedResponse(ctx, response.(proto.Message), !sender.hasWritten.Load()); err != nil {
 		return nil, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return response, nil

@@ -236,7 +236,7 @@ func (s *Server) writeResponse(writer http.ResponseWriter, sender *caller, respo
 	account := s.config.Buffers.NewAccount(sender.calls.Name(), sender.abortWrite)
 	defer account.Close()
 	reserve := account.Resize
-	if sender.hasWritten {
+	if sender.hasWritten.Load() {
 		reserve = func(byteCount int) error { account.ForceResize(byteCount); return nil }
 	}
 	line, err := encodeJSONLine("", response, "\n", reserve)

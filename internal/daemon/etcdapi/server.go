@@ -118,7 +118,7 @@ type caller struct {
 	pages      *limiter.Account
 	abortWrite func()
 	// hasWritten is set once the call has sent a write, whose response must then not be rejected.
-	hasWritten bool
+	hasWritten atomic.Bool
 }
 
 type callerKey struct{}
@@ -247,7 +247,7 @@ func (s *Server) newHeader(t *tenant, result *namespace.Result, revision int64) 
 // write runs a write of the caller in ctx, and returns its result with the header for it.
 func (s *Server) write(ctx context.Context, write *wire.NamespaceWrite) (*namespace.Result, *etcdserverpb.ResponseHeader, error) {
 	t := getCaller(ctx).tenant
-	getCaller(ctx).hasWritten = true
+	getCaller(ctx).hasWritten.Store(true)
 	result, err := t.calls.Write(ctx, write)
 	if result == nil {
 		return nil, nil, err
