@@ -94,4 +94,4 @@ On real processes, 75,000 handles on three nodes that share one core lost none i
 before the cut, so its cores were probably slower, but we did not show that. A traced run lost 13,852, beside 25 for the untraced earlier build; the trace had stalled its generator for seconds.
 If the nodes' queues exceed the resend time, the resends themselves add to them.
 
-The joins of a dial are not in the budget, only the dial: an isolated worker still sends about four a second. Clients without UDP [still lose leases](../docs/known-issues.md) at the simulator's lowest packet rate.
+The joins of a dial are not in the budget, only the dial: an isolated worker still sends about four a second. The losses of clients without UDP came from [the nodes' heartbeats](bugs/heartbeats-of-stalled-links-fill-the-link.md).

@@ -9,11 +9,14 @@ import (
 )
 
 // Two lost segments stall a link for longer than reachabilityTimeout, and so can a backlog. While a link has stalled,
-// its ends therefore exchange a datagram in each tick, which tells a congested path from a failed peer.
+// its ends therefore exchange datagrams, which tell a congested path from a failed peer.
 // See journal/failure-detection.md.
 const (
 	// stallDelay is the time without an echo from which a link counts as stalled.
 	stallDelay = 2 * heartbeatInterval
+	// A stalled link carries a datagram in each tick, but only one in congestedInterval while its last echo is younger
+	// than recentEchoAge. A full queue stalls all of a node's links, and more datagrams would keep it full.
+	congestedInterval, recentEchoAge = 50 * time.Millisecond, reachabilityTimeout / 2
 	// stalledLinkTimeout ends the reachability of a peer that answers only datagrams. The link is redialed before then.
 	stalledLinkTimeout = 3 * time.Second
 	// congestionMemory is the time for which reports list a link that has stalled for reachabilityTimeout.
@@ -32,7 +35,8 @@ type heartbeatExchange struct {
 	// answeredUntil is the time until which the last echo shows that the peer runs.
 	answeredUntil time.Duration
 	isEchoDue     bool
-	probeDueAt    time.Duration
+	// sentAt is the time of the last datagram.
+	sentAt, probeDueAt time.Duration
 	// congestionExpiresAt is congestionMemory after the last time at which only datagrams passed.
 	congestionExpiresAt time.Duration
 	// isListed is set while the reports list the peer as congested.
@@ -71,11 +75,14 @@ func (d *failureDetector) sendDueDatagram(p *peer, now time.Duration) {
 	if !isStalled && !exchange.isEchoDue && !isProbeDue || !p.isAddressable() {
 		return
 	}
+	if isStalled && now < exchange.answeredUntil-reachabilityTimeout+recentEchoAge && now < exchange.sentAt+congestedInterval {
+		return
+	}
 	interval, hasRecentLoss := probeInterval, now < d.lossExpiresAt && p.isReachable && !p.timer.quality.hasQueue
 	if hasRecentLoss || !p.isReachable && now-max(p.echoedAt, exchange.answeredUntil) < stalledLinkTimeout {
 		interval = lossProbeInterval
 	}
-	exchange.isEchoDue, exchange.probeDueAt = false, now+interval
+	exchange.isEchoDue, exchange.sentAt, exchange.probeDueAt = false, now, now+interval
 	exchange.sentSequence++
 	if isStalled {
 		d.counters.DatagramHeartbeats++

@@ -17,9 +17,8 @@ Each client resumed with all its owners at once, with pings, probes and joins. O
 
 [Five invariants](../recovery-invariants.md): resends by deadline, no needless wait before a renewal, one budget, a return in turns, and windows that follow the link's queue.
 
-**Open** for clients without UDP at a very low packet rate. We did not trace it. Probably their kernels send the outage's backlog on all connections at once, before any rule of the client applies.
+Clients without UDP still lost leases at a very low packet rate, through [the nodes' own heartbeats](heartbeats-of-stalled-links-fill-the-link.md).
 
 ## Test
 
 `TestFleetAtAPacketLimitKeepsItsLeasesAndRecoversFromAnOutage`: the old rules lose 847 of 2,250 leases, and have a p99 of 15 s afterwards. `recovery_test.go` in `internal/clientcore` and `link_window_test.go` test each rule.
-`TestClusterAtAPacketLimitRecoversFromAClientOutage`, whose clients use TCP, remains an expected failure.

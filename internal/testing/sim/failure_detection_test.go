@@ -5,6 +5,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
 )
 
 // startClusterInSites puts each node in a site of its own. The controller and the clients have none, and lose no packet.
@@ -55,5 +57,29 @@ func TestStallsOfAllLinksChangeNoOwner(t *testing.T) {
 		}
 		s.runFor(20 * time.Second)
 		s.require(s.observer.beginCount == beginCount, "%d epochs began, expected none", s.observer.beginCount-beginCount)
+	})
+}
+
+func TestStalledLinksCarryFewDatagramsWhileThoseAreAnswered(t *testing.T) {
+	const duration, maxDatagramsPerLink = 2 * time.Second, 45
+	runWithTwoSeeds(t, func(s *simulation) {
+		s.startClusterInSites()
+		setStalled := func(isStalled bool) {
+			for _, m := range s.nodes {
+				for _, peer := range s.nodes {
+					m.getLink(&peer.endpoint).streams[host.ChannelMain].isStalled = isStalled
+				}
+			}
+		}
+		setStalled(true)
+		s.runFor(duration)
+		for _, m := range s.nodes {
+			stats := m.process.node.GetStats()
+			count := int(stats.DatagramHeartbeats) / (len(s.nodes) - 1)
+			s.require(count <= maxDatagramsPerLink && stats.UnreachablePeerCount == 0,
+				"%s has sent %d datagrams on each link in %v and has %d unreachable peers, expected at most %d and 0",
+				m.name, count, duration, stats.UnreachablePeerCount, maxDatagramsPerLink)
+		}
+		setStalled(false)
 	})
 }
