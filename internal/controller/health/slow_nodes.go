@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
@@ -140,19 +141,20 @@ func (h *View) HasRoomBeside(n, other *state.Node) bool {
 }
 
 // IsStraggler reports whether n has been saturated for seconds, while most other nodes have room.
-// Unless includesBusy is set, it must not have far more load than those.
+// Unless includesBusy is set, it must not have far more load than their median. The replicas of its hot keys would raise a mean.
 func (h *View) IsStraggler(n *state.Node, includesBusy bool) bool {
 	if !h.HasRecentReport(n) || !h.IsSaturated(n) || !h.IsDelayed(n) {
 		return false
 	}
-	roomyCount, totalRate := 0, 0.0
+	var roomyRates []float64
 	for _, other := range h.Nodes {
 		if h.HasRoomBeside(other, n) {
-			roomyCount, totalRate = roomyCount+1, totalRate+h.getRequestRate(other)
+			roomyRates = append(roomyRates, h.getRequestRate(other))
 		}
 	}
-	return 2*roomyCount > state.CountFunc(h.Nodes, h.HasRecentReport) &&
-		(includesBusy || h.getRequestRate(n) <= unprovenLoadRatio*totalRate/float64(roomyCount))
+	slices.Sort(roomyRates)
+	return 2*len(roomyRates) > state.CountFunc(h.Nodes, h.HasRecentReport) &&
+		(includesBusy || h.getRequestRate(n) <= unprovenLoadRatio*roomyRates[len(roomyRates)/2])
 }
 
 // isOutlier reports whether two thirds of the nodes lack the delay of n, and its load does not explain that.
