@@ -91,7 +91,6 @@ The seven were `admitQuery`, `isLoadExcluded`, `isSuspicionConclusive`, `awaitsF
 ## Not done
 
 - A relay still needs connections in both directions. That is a change of the bulk links.
-- A client forgets a lost split, but its lists and watches keep a cursor for each child. We infer that they stay unanswered, and have no test.
 - A worker dials six nodes that own none of its keys in an outage of 5 s, where a test allowed four, of which at most four are pending at its end. That is the price of finding a survivor within 10 s.
 - [Parallel probes once made a storm of single connections worse](bugs/single-connection-tries-endpoints-in-turn.md). The dials are now staggered, and slow down during handshakes, and [a later run](breaking-the-new-mechanisms.md#single-connections-after-a-cut) showed that this was not enough.
 

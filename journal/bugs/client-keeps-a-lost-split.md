@@ -14,13 +14,14 @@ A route cache never replaces two children by their parent. A node in that state 
 
 ## Fix
 
-None: the bug is open. The client could drop the children for a parent with a higher epoch, but its watches and lists have cursors for each child.
+A client whose requests for a child have been redirected without a route for 3 s forgets the routes under that root, and looks them up again.
+
+Its lists and watches then still waited for the children's routes. In the Go client, two siblings now merge into their parent once the cache has an ancestor, if they are at the same position.
+Children that have never served always are. The merge is the inverse of a split, so it needs no proof of the loss: with a cache that is only outdated, the parent splits again.
+
+We considered reading each child from its parent, with a filter by hash. That needs no equal positions, but its cursors would name partitions that do not exist, and could not be resumed.
+A cursor that a program saves in the 3 s before the merge has that fault too, and its watch is rejected as invalid.
 
 ## Test
 
-`TestClientThatAloneKnowsALostSplitIsServed`, an expected failure.
-
-## Outcome
-
-A client whose requests for a child have been redirected without a route for 3 s forgets the routes under that root, and looks them up again. The test passes.
-A list or a watch that it has started on the lost children is not moved to the parent, and must be started again. `TestWatchReturnsToTheParentOfALostSplit` is the expected failure for the watch.
+`TestClientThatAloneKnowsALostSplitIsServed`, `TestListAndWatchReturnFromALostSplit`, `TestListReturnsFromALostSplit`, `TestWatchReturnsToTheParentOfALostSplit` and `TestWatchReturnsFromALostSplit`

@@ -68,6 +68,9 @@ type Call struct {
 	ReturnsOverload bool
 	// IsAutomaticRenewal marks a handle's own renewal. It has no value or condition, and no user gets its version or its WriteID.
 	IsAutomaticRenewal bool
+	// OnAncestorRoute, if set, is called whenever the call waits for the route of its Partition while the cache has that
+	// of an ancestor. It must not call the Engine.
+	OnAncestorRoute func()
 	// Handler is called exactly once.
 	Handler Handler
 

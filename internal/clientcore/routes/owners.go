@@ -18,3 +18,11 @@ func (r *Router) FindOwnerAddress(partition routing.Partition) (string, error) {
 	}
 	return route.Owner.Address, nil
 }
+
+// HasAncestor reports whether the cache has the route of an ancestor of partition.
+func (r *Router) HasAncestor(partition routing.Partition) (isCached bool) {
+	if r.table != nil {
+		_, _, isCached = r.table.FindCovering(partition.Parent())
+	}
+	return isCached
+}

@@ -117,6 +117,9 @@ func (m *Manager) assignSegments() {
 				waitingCount += len(g.positions)
 			}
 		}
+		if w.err == nil && w.isUnassigned {
+			w.mergeSegments()
+		}
 		w.removeEmptySegments()
 	}
 	m.nextAssignmentAt = m.scheduler.Now() + time.Duration(waitingCount)*assignmentPause
@@ -194,6 +197,7 @@ func (m *Manager) startProbes() {
 				}
 				m.scheduleAssignment()
 			})
+			p.OnAncestorRoute = m.scheduleAssignment
 			m.calls.Start(&p.Call)
 		}
 		p.isNeeded = false

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
@@ -56,6 +57,7 @@ func (m *Manager) List(options ListOptions, onReady func()) *Lister {
 	}
 	options.PageSize = min(options.PageSize, maxPageSize)
 	l := &Lister{reader: reader{manager: m, scope: scope{options.Prefix, true}, onReady: onReady, proxy: options.Proxy}, options: options}
+	l.mergeTimer.Value = scheduler.Func(l.mergeSources)
 	if options.Kind == api.ListKind_LIST_KIND_KEYS || options.Kind == api.ListKind_LIST_KIND_LEASES {
 		l.observePage = m.observer.ObserveList(options.Prefix, options.StartAfter, options.Holder)
 	}
@@ -143,6 +145,7 @@ func (l *Lister) fetch(source *partitionReader) {
 	if !hasRoom {
 		return
 	}
+	source.releaseValues = release
 	l.call(source, request, func(response *api.Response) {
 		release()
 		source.omittedValueBytes = int(response.OmittedValueBytes)

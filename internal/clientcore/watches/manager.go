@@ -24,6 +24,8 @@ type Routes interface {
 	LocateHash(hash uint64) routing.Partition
 	// FindOwnerAddress returns an empty string if the cache lacks the route. Its error can be ErrPartitionSplit.
 	FindOwnerAddress(partition routing.Partition) (string, error)
+	// HasAncestor reports whether the cache has the route of an ancestor of partition.
+	HasAncestor(partition routing.Partition) bool
 }
 
 // Manager holds the lists and watches of one client.

@@ -7,6 +7,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/calls"
 	"github.com/epochkv/epochkv/internal/clientcore/failure"
+	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
@@ -26,6 +27,8 @@ type partitionReader struct {
 	minShare int
 	// omittedValueBytes is the size of the value before which the last page has ended, or 0.
 	omittedValueBytes int
+	// releaseValues ends the reservation for call.
+	releaseValues func()
 	// splitKey is startAfter at the source's last split. A sibling can hold the source's records up to it.
 	splitKey []byte
 
@@ -61,6 +64,8 @@ type reader struct {
 	// layout is 0 until it is known.
 	layout  routing.Layout
 	sources []*partitionReader
+	// mergeTimer handles the sources whose split may be lost.
+	mergeTimer scheduler.Timer
 	// watch is nil for a list.
 	watch *Watch
 	err   error
@@ -86,7 +91,7 @@ func (r *reader) call(source *partitionReader, request *api.Request, handle func
 		return
 	}
 	request.Scope = r.proxy.getScope()
-	source.call = &calls.Call{Request: request, Handler: calls.HandlerFunc(func(result calls.Result) {
+	source.call = &calls.Call{Request: request, OnAncestorRoute: r.scheduleMerge, Handler: calls.HandlerFunc(func(result calls.Result) {
 		source.call = nil
 		switch {
 		case r.err != nil:
@@ -98,6 +103,8 @@ func (r *reader) call(source *partitionReader, request *api.Request, handle func
 			for _, child := range r.split(source) {
 				restart(child)
 			}
+		case errors.Is(result.Err, errMerged):
+			source.advance(request.AfterVersion)
 		default:
 			r.Cancel(result.Err)
 		}
@@ -112,6 +119,7 @@ func (r *reader) Cancel(cause error) {
 	}
 	r.err = r.AddLastError(cause)
 	r.manager.scheduler.RemoveTask(r.taskID)
+	r.manager.scheduler.StopTimer(&r.mergeTimer)
 	r.manager.calls.Cancel(r.discovery, cause)
 	for _, probe := range r.probes {
 		r.manager.calls.Cancel(probe, cause)

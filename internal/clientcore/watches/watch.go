@@ -63,7 +63,7 @@ func (m *Manager) Watch(options WatchOptions, onReady func()) *Watch {
 	w := &Watch{options: options, reader: reader{
 		manager: m, scope: target, onReady: onReady, clusterID: options.After.clusterID, proxy: options.Proxy,
 	}}
-	w.watch = w
+	w.watch, w.mergeTimer.Value = w, scheduler.Func(w.stopLostPolls)
 	if w.err = calls.Validate(w.newRequest(position{})); w.err == nil {
 		w.discover(w.start)
 	}
@@ -324,7 +324,12 @@ func (w *Watch) continueSource(source *partitionReader) {
 		w.poll(source)
 		return
 	}
+	w.returnToStream(source)
+}
+
+// returnToStream leaves source, which has no call and no events, to the next assignment.
+func (w *Watch) returnToStream(source *partitionReader) {
 	w.sources = slices.DeleteFunc(w.sources, func(other *partitionReader) bool { return other == source })
-	w.addSegment([]position{source.position}, true)
+	w.addSegment([]position{source.position}, source.hasVersion)
 	w.countPolls()
 }

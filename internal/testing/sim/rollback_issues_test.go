@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -72,6 +73,30 @@ func TestClientThatAloneKnowsALostSplitIsServed(t *testing.T) {
 		if forwarded.countUnanswered(newGetRequest(probeKey)) > 0 {
 			t.Errorf("%s got no answer, expected it to return to the parent's route", forwarded.name)
 		}
+		s.endRollbacks()
+	})
+}
+
+func TestListAndWatchReturnFromALostSplit(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		c, outsider := s.loseSplitKnownToOutsider(0)
+		var watch *clientcore.Watch
+		var lister *clientcore.Lister
+		c.run(func() {
+			watch = c.session.Watch(clientcore.WatchOptions{IsPrefix: true}, func() {})
+			lister = c.session.List(clientcore.ListOptions{}, func() {})
+		})
+		outsider.kill(time.Millisecond)
+		isListed := false
+		for deadline := s.now + maxOutage; s.now < deadline && (!isListed || !watch.IsStarted()); s.runFor(100 * time.Millisecond) {
+			c.run(func() { _, isListed, _ = lister.Take() })
+		}
+		s.require(isListed && watch.IsStarted(), "after %v, the list's end is %t and the watch's start %t, expected both",
+			maxOutage, isListed, watch.IsStarted())
+		c.run(func() {
+			watch.Cancel(clientcore.ErrClosed)
+			lister.Cancel(clientcore.ErrClosed)
+		})
 		s.endRollbacks()
 	})
 }
