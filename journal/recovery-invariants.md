@@ -68,6 +68,20 @@ The links still drop some responses 2 to 9 s after the cut, while the stale read
 
 In the simulator's `fleet-reconnect`, which lacks CPU time and not packets, every lease is renewed after 2.2 to 2.4 s, against 2.8.
 
+With [the order of turns](bugs/urgent-renewal-waits-behind-newer-one.md) fixed, each load below ran six times on a quiet machine with 32 cores, three at once on ten cores each.
+The runs alternated between builds without and with [the spaced heartbeats](bugs/heartbeats-of-stalled-links-fill-the-link.md). Release 0.4.0 did not run beside them.
+
+| Load | Leases lost, without | With |
+|---|---|---|
+| The independent test's three scripts | 0 in nine runs | 0 in nine runs |
+| A cut of 9 s | 0; 0; 1 | 0; 0; 0 |
+| TLS, and a cut of 9 s | 0; 0; 0 | 0; 0; 1 |
+| Clients without UDP, 13,000 ops/s, a cut of 5 s | 0; 0; 0 | 0; 0; 0 |
+| 1,400 packets a second for 25 s | 1,626; 13,951; 25,996 | 8,075; 93; 7,135 |
+| Seconds from its end until the renewals' p99 is under 1 s | 8; 11; 19 | 17; 4; 13 |
+
+The two single losses were not traced. Each cut of 9 s also failed 3,800 to 5,000 renewals, about as many as later ones had replaced in the earlier run.
+
 ## What we had wrong
 
 - **"A newer call may as well take its owner's backlog along, in the same packet."** The packet is free, but replication is not. Three calls a second then drained every client in 3 s, whatever the congestion. [The patch](recovery-invariants/eager-turns.patch) has that design.
