@@ -109,3 +109,9 @@ before the cut, so its cores were probably slower, but we did not show that. A t
 If the nodes' queues exceed the resend time, the resends themselves add to them.
 
 The joins of a dial are not in the budget, only the dial: an isolated worker still sends about four a second. The losses of clients without UDP came from [the nodes' heartbeats](bugs/heartbeats-of-stalled-links-fill-the-link.md).
+
+A renewal is not resent to a suspected owner. [Resending it](recovery-invariants/resend-to-suspected-owner.patch) outside an isolation gained nothing in the simulator, with 2,250 leases and 450 packets a second:
+neither build lost one after a cut of 11.5 s, and after 13 s they lost 3, 3, 4, 3 without it and 3, 3, 5, 3 with it. The one that we traced had under 2 s left at the return, and its last attempt left with 0.5 s.
+
+`TestFleetNearTheCPULimitKeepsItsHandlesInAnOutage` separates release 0.4.0 from this code, but not [the resend by deadline](bugs/dropped-renewal-is-never-resent.md) alone.
+It loses no lease in two seeds without that rule, the queries' exemption from the delay and the resend at the end of an isolation. Only unit tests guard the first two.
