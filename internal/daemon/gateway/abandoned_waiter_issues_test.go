@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,5 +80,20 @@ func TestWaiterThatGivesUpBehindHaproxyLeavesTheQueue(t *testing.T) {
 			issue.Errorf("%q holds the lock after it has closed its connection, expected a free key", record.Holder)
 			return
 		}
+	}
+}
+
+func TestGrantAfterAConnectionTestIsChunked(t *testing.T) {
+	cluster, e := startDefaultCluster(t)
+	e.expect(200, `"token"`, "POST", "/v1/lease/acquire", `{"key": "k", "holder": "first", "ttl_ms": 2000}`)
+	url := "http://" + cluster.GetHTTPAddress("n1") + "/v1/lock"
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(`{"key": "k", "holder": "next"}`))
+	check(t, err)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := http.DefaultClient.Do(request)
+	check(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK || response.ContentLength < 0 && len(response.TransferEncoding) == 0 {
+		t.Errorf("status %d with the encoding %q, expected 200 with a body whose truncation shows", response.StatusCode, response.TransferEncoding)
 	}
 }

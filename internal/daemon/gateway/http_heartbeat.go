@@ -42,15 +42,6 @@ func (c *httpCall) startUnaryHeartbeats() {
 	c.heartbeats = c.startHeartbeats("application/json", func() { c.setResetOnClose(true) })
 }
 
-// disableChunking makes a response that has not started end with its connection. haproxy delays each part of any other by 200 ms.
-func (w *heartbeatWriter) disableChunking() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if !w.hasStarted {
-		w.writer.Header().Set("Transfer-Encoding", "identity")
-	}
-}
-
 func (w *heartbeatWriter) sendHeartbeat() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
