@@ -78,7 +78,7 @@ The first two use model nodes, so `restart-before-adoption` repeats them with re
 The two mutants of provisional service that lost their scripts still break durability in the simulator. The owner without replicas is a weaker promise than before, not only a weaker test.
 
 The simulator skips its check of promises for a seal's reply without a position. Such a reply always stalls the owner, and every counted reply has a position, so nothing is lost.
-After a rollback it skips all checks of messages and disks. Only the new scenarios do that, and the history and the uniqueness of epochs remain, which caught both bugs above.
+After a rollback it skips all checks of messages and disks. Only the new scenarios do that, and the history and the uniqueness of epochs remain, which caught both bugs above. Most were [restored later](checks-at-full-strength.md#the-simulator).
 
 ## Not run
 

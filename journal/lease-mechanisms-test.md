@@ -18,7 +18,7 @@ The tests of the last promise had been changed to immediate revocations. With a 
 Both clients now end the handle, and the tests cover a reserved, a free and a taken key.
 
 The history checker accepted such an answer at any time for a key that is revoked at some time. It now requires that the key is absent.
-The audit's checker still ends a hold at its revocation, so only the simulator checks that overlap in the test suite.
+The audit's checker still ends a hold at its revocation, so only the simulator checks that overlap in the test suite. The audit [checks it too now](checks-at-full-strength.md#the-audit).
 
 ## [Restores and accepted losses](recovery-floor-and-delay.md)
 
