@@ -106,17 +106,3 @@ func TestResponseThatHasWaitedForAPausedClientGivesNoSeenVersion(t *testing.T) {
 	expectError(t, h.do(newPut("k")).Err, nil)
 	h.expectSeenVersions(20)
 }
-
-func TestSeenVersionOfABusyNodeHasABoundedCreditForItsQueue(t *testing.T) {
-	for delay, expectedCount := range map[time.Duration]int{maxSeenVersionAge + time.Second: 0, 2*maxSeenVersionAge + time.Second: 1} {
-		h := newHarness(t, 1, Config{})
-		h.warmUp()
-		h.Serve = func(attempt) *api.Response { return &api.Response{Window: 10} }
-		read := h.start(newGet("k"), 0)
-		h.Time += delay
-		expectError(t, h.wait(read).Err, nil)
-		h.Sent = nil
-		expectError(t, h.do(newRenewal("k")).Err, nil)
-		expectEqual(t, "PROBE count after a delay of "+delay.String(), len(h.GetSent(api.Operation_OPERATION_PROBE)), expectedCount)
-	}
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/calls"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func newConditionalRenewal(key string) *api.Request {
@@ -82,6 +83,19 @@ func TestExplicitRenewalProbesForASeenVersionThatSuitsResolve(t *testing.T) {
 			expectError(t, h.wait(h.start(newRequest("k"), 2*time.Second)).Err, nil)
 			expectEqual(t, "PROBE count after "+age.String(), len(h.GetSent(api.Operation_OPERATION_PROBE)), expectedCount)
 		}
+	}
+}
+
+func TestExplicitRenewalAtABusyOwnerHasASeenVersionThatSuitsResolve(t *testing.T) {
+	issue, h := xfail.Mark(t), newHarness(t, 1, Config{})
+	h.warmUp()
+	h.Serve = func(attempt) *api.Response { return &api.Response{Window: 10} }
+	read := h.start(newGet("k"), 0)
+	h.Time += maxSeenVersionAge + time.Second
+	expectError(t, h.wait(read).Err, nil)
+	expectError(t, h.do(newValueRenewal("k")).Err, nil)
+	if len(h.GetSent(api.Operation_OPERATION_PROBE)) == 0 {
+		issue.Errorf("the renewal has a seen version that is over %v old, expected a probe", maxSeenVersionAge)
 	}
 }
 

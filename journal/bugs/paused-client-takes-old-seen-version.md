@@ -16,9 +16,8 @@ The age of a seen version counted from the reading of its response, which had wa
 
 All three clients count the age from the send time of the request. A probe gets a credit of 2 s. Without it, a client whose round trip is near the probe's timeout of 7 or 8 s would never start a write.
 
-That made explicit renewals probe in an overload, where a request waits for seconds at the node: the simulated `renewal-overload` lost 1 to 46 leases in 5 of 9 seeds.
-So the Go client gives the response of a busy node a credit of 7 s. A pause of the client during an overload can therefore shorten a write's 20 s of retries by that much.
+That made more explicit renewals probe in an overload, which [ended leases](probe-before-renewal-ends-leases.md).
 
 ## Test
 
-`TestResponseThatHasWaitedForAPausedClientGivesNoSeenVersion`, `TestSeenVersionOfABusyNodeHasABoundedCreditForItsQueue`, `test_late_response_gives_no_seen_version` and `PathTest.ageOfASeenVersionCountsFromItsRequest`
+`TestResponseThatHasWaitedForAPausedClientGivesNoSeenVersion`, `test_late_response_gives_no_seen_version` and `PathTest.ageOfASeenVersionCountsFromItsRequest`

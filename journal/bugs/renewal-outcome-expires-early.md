@@ -27,3 +27,4 @@ Python and Java already probe before a renewal with a value.
 ## Cost
 
 An explicit renewal that starts over 7 s after its partition's last answer waits for one probe, which the partition's calls share.
+In an overload that [ended leases](probe-before-renewal-ends-leases.md), so a renewal for a busy owner keeps the wider rule.

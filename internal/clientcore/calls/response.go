@@ -106,7 +106,7 @@ func (e *Engine) handleOutcome(call *Call, response *api.Response, now time.Dura
 	route.MarkServing()
 	if !call.behavior.IsResumable {
 		route.seenVersion = max(route.seenVersion, response.CommitVersion)
-		route.seenVersionExpiry = max(route.seenVersionExpiry, call.getSeenVersionExpiry(response, now))
+		route.seenVersionExpiry = max(route.seenVersionExpiry, call.getSeenVersionExpiry(now))
 	}
 	switch {
 	case call.isOvertaken(response):
@@ -139,7 +139,7 @@ func (e *Engine) handleExpiredOutcome(call *Call, response *api.Response) {
 		e.fail(call, failure.ErrOutcomeExpired)
 		return
 	}
-	call.route.seenVersion, call.route.seenVersionExpiry = response.CommitVersion, call.getSeenVersionExpiry(response, e.scheduler.Now())
+	call.route.seenVersion, call.route.seenVersionExpiry = response.CommitVersion, call.getSeenVersionExpiry(e.scheduler.Now())
 	e.assignRequestID(call.Request)
 	call.attemptCount, call.lastError = 0, failure.ErrOutcomeExpired
 	e.backOff(call)

@@ -100,6 +100,28 @@ func TestShortLackOfCPUTimeFailsNoCall(t *testing.T) {
 	})
 }
 
+// The nodes serve little more than the renewals, so one seed in 30 loses a lease. With a probe before each renewal, over half
+// of the seeds do, which the one seed of cpu-starvation can miss.
+func TestExplicitRenewalsSeldomLoseALeaseOnStarvedNodes(t *testing.T) {
+	skipOnFewCores(t)
+	t.Parallel()
+	runCount, lossyRunCount := cmp.Or(*seedCount, 8), uint64(0)
+	runSeeds(t, Scenario{run: func(s *simulation) {
+		f := s.startFleet(1)
+		stopMainJob := f.startMainJob(0.7*f.measureCapacity(1000, mainJobReadShare), mainJobReadShare)
+		s.runFor(5 * time.Second)
+		stopStarvation := f.startStarvation()
+		s.runFor(20 * time.Second)
+		stopStarvation()
+		s.runFor(recoveryDelay)
+		stopMainJob()
+		lossyRunCount += min(s.counters["fleet.lost_leases"], 1)
+	}}, runCount)
+	if lossyRunCount > runCount/4 {
+		t.Errorf("%d of %d runs lost a lease, expected at most a quarter", lossyRunCount, runCount)
+	}
+}
+
 // The nodes are near their limits of CPU time and packets, as in journal/full-size.md. None of them has a fault.
 func TestBusyFullSizeClusterRecoversFromAClientOutage(t *testing.T) {
 	skipOnFewCores(t)
