@@ -80,4 +80,6 @@ The Python and Java clients' decoders are not fuzzed.
 | `TestBulkCommandsSelectByHolderAndPrefix`, `TestLockGroupEndsBeforeNextHolderIfSupervisorIsStoppedOrKilled`, `TestSignalDuringTheStartOfLockGivesItsStatus`, `TestAdministrativeCommandsExplainRejections`, and both tests of `bench` with a history | Each passed 20 of 20 runs under the race detector, on three cores beside compilations or simulations. That finds no cause, and excludes only frequent failures. |
 | `permits`, without a rejected permit | It recurred in 2 of 500 seeds, and is no bug of the product. In seed 1471 the owner rejected 62 writes, each after its caller's timeout of 1 s. In seed 1283 the partition allowed 12 pending requests and answered 933 as overloaded, and no ordered write was rejected. The checks of order held in both. |
 | Simulated `cpu-starvation` and `renewal-overload` | [Two regressions](bugs/probe-before-renewal-ends-leases.md) failed 8 of 12 and 5 of 9 seeds. The first had passed CI, which runs one seed. |
-| Simulated `read-flood` and `packet-flood` | Open. Each failed 1 to 3 of 12 seeds, on a limit of goodput, latency or recovery, and lost no lease. |
+| Simulated `packet-flood` | Open. It missed a limit of goodput, latency or recovery in 4 of 12 seeds, and 0.4.0 failed 5 of them. Any change of timing can therefore fail its one seed in CI. |
+| Simulated `read-flood`; `TestPeakZoneThatLosesInboundPackets` | 12 of 12 and 10 of 10 seeds passed |
+| The set-up of `node-return` | It passed one run. The failed run's log was not kept, so the cause is unknown. |
