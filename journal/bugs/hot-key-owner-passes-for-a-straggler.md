@@ -19,4 +19,4 @@ The limit follows the median of the nodes with room, which gives 574. With four 
 
 ## Test
 
-That scenario. It shows the bug only if a report falls below the limit, which none of seeds 2 to 8 has.
+`TestOwnerOfAHotKeyWithBusyReplicasIsNoStraggler`. The scenario shows the bug only if a report falls below the limit, which none of seeds 2 to 8 has.

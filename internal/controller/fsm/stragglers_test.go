@@ -34,6 +34,17 @@ func TestFirstOfEqualNodesToOverloadIsNotSlow(t *testing.T) {
 	}
 }
 
+func TestOwnerOfAHotKeyWithBusyReplicasIsNoStraggler(t *testing.T) {
+	c := newLoadedCluster(t)
+	for index, rate := range []uint64{240, 255, 80, 80, 90} {
+		c.nodes[index+1].setSpeed(fast, rate)
+	}
+	c.nodes[0].setSpeed(fast, 180)
+	c.run(2 * time.Second)
+	c.nodes[0].setSpeed(overloaded, 180)
+	c.expectNoEpochChange(2 * time.Second)
+}
+
 func TestStragglerKeepsAPartitionThatWouldSaturateAnyNode(t *testing.T) {
 	c := newLoadedCluster(t)
 	n := c.nodes[0]
