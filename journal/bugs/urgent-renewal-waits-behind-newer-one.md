@@ -30,6 +30,9 @@ A cut of 11.5 s leaves the first leases 3.3 s, and the busiest node needs over 4
 
 We had blamed the second renewal that each lease needs after a resend, and the window of 1. Both only make the queue long enough for the wrong order to matter.
 
+The simulator's `renewal-overload` fails 1 of 40 seeds with the fix, and 3 without, of which two lose a lease.
+One full run of that scenario on real processes, on six cores of a busy machine, lost 91,837 of 112,294 leases. It was invalid, because its generator lagged by 1.1 s, and no build without the fix ran beside it.
+
 ## Test
 
 `TestRenewalThatHasWaitedInItsClientAdvancesTheTurnOfItsConnection`, and the test above, which is no longer an expected failure.
