@@ -60,7 +60,9 @@ func (c *Core) FindCall(callID uint64) *Call { return c.calls.FindCall(callID) }
 func (c *Core) ListUnresolvedKeys(prefix string) []string { return c.calls.ListUnresolvedKeys(prefix) }
 
 // EndReleasedHandles ends the handles whose leases request can free, and reports whether there was one. Start does so too.
-func (c *Core) EndReleasedHandles(request *api.Request) bool { return c.leases.ObserveStart(request) }
+func (c *Core) EndReleasedHandles(request *api.Request) bool {
+	return c.leases.EndReleasedHandles(request)
+}
 
 // NewKeyResolution returns a RESOLVE that ends the attempts of write in the ended session with sessionKey and sessionToken,
 // and leaves its idempotency key to a call in another session.

@@ -33,9 +33,11 @@ func (h *harness) requireLease(options LeaseOptions) (lease *Lease) {
 	return lease
 }
 
-func (h *harness) commitRelease() {
+func (h *harness) commitRelease() { h.do(newReleaseTransaction()) }
+
+func newReleaseTransaction() *api.Request {
 	release := &api.TransactionOperation{Operation: api.Operation_OPERATION_DELETE, Key: []byte("k"), Token: attachedToken}
-	h.do(&api.Request{Operation: api.Operation_OPERATION_TRANSACTION, Transaction: &api.Transaction{Operations: []*api.TransactionOperation{release}}})
+	return &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, Transaction: &api.Transaction{Operations: []*api.TransactionOperation{release}}}
 }
 
 func (h *harness) expectReleaseCount(after time.Duration, expected int) {
@@ -81,4 +83,66 @@ func TestEndOfASessionEndsTheReleasesOfItsLeases(t *testing.T) {
 	session.Detach()
 	h.expectIdle()
 	h.expectReleaseCount(0, 0)
+}
+
+// ignoreOperation makes the owner answer no request of operation.
+func (h *harness) ignoreOperation(operation api.Operation) {
+	serve := h.Serve
+	h.Serve = func(sent attempt) *api.Response {
+		if sent.Operation == operation {
+			return nil
+		}
+		return serve(sent)
+	}
+}
+
+func TestAttachedLeaseIsReleasedOneTTLAfterTheEndOfASlowTransaction(t *testing.T) {
+	h, _, _ := newAttachedHolder(t, api.Status_STATUS_LEASE_HELD)
+	h.ignoreOperation(api.Operation_OPERATION_TRANSACTION)
+	commit := h.core.Do(newReleaseTransaction(), 0, func(Result) {})
+	h.expectReleaseCount(5*testTTL/2, 0)
+	h.core.Cancel(commit, ErrUnavailable)
+	h.expectReleaseCount(testTTL-time.Second, 0)
+	h.expectReleaseCount(2*time.Second, 1)
+}
+
+func TestResumptionOutlastsAConcurrentTransferThatFails(t *testing.T) {
+	for _, isTransferFirst := range []bool{true, false} {
+		h, session, lease := newAttachedHolder(t, api.Status_STATUS_OK)
+		h.ignoreOperation(api.Operation_OPERATION_LEASE_TRANSFER)
+		var resumed *Lease
+		resume := func() {
+			h.core.Acquire(LeaseOptions{Key: []byte("k"), Token: attachedToken, Session: session}, func(acquired *Lease, _ Result) { resumed = acquired })
+		}
+		if !isTransferFirst {
+			resume()
+		}
+		lease.Transfer([]byte("successor"), 2*time.Second, func(result Result) { expectError(t, result.Err, ErrUnknown) })
+		if isTransferFirst {
+			resume()
+		}
+		h.Advance(time.Second)
+		expectEqual(t, "has a handle during the transfer", resumed != nil, false)
+		h.RunUntil("the resumption", func() bool { return resumed != nil })
+		h.expectReleaseCount(3*testTTL, 0)
+		expectError(t, resumed.Err(), nil)
+	}
+}
+
+func TestResumptionIsCancelledWhileItWaitsForARelease(t *testing.T) {
+	h, session, lease := newAttachedHolder(t, api.Status_STATUS_OK)
+	h.ignoreOperation(api.Operation_OPERATION_LEASE_RELEASE)
+	lease.Release(time.Minute, func(Result) {})
+	var err error
+	h.core.Acquire(LeaseOptions{Key: []byte("k"), Token: attachedToken, Session: session}, func(_ *Lease, result Result) { err = result.Err }).Cancel(ErrUnavailable)
+	expectError(t, err, ErrUnavailable)
+}
+
+func TestFailedResumptionLeavesTheLeaseOfAConcurrentOne(t *testing.T) {
+	h, session, _ := newAttachedHolder(t, api.Status_STATUS_LEASE_HELD)
+	h.commitRelease()
+	h.core.Acquire(LeaseOptions{Key: []byte("k"), Token: attachedToken}, func(_ *Lease, result Result) { expectError(t, result.Err, ErrInvalid) })
+	resumed := h.requireLease(LeaseOptions{Key: []byte("k"), Token: attachedToken, Session: session})
+	h.expectReleaseCount(3*testTTL, 0)
+	expectError(t, resumed.Err(), nil)
 }

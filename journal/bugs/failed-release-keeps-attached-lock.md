@@ -15,9 +15,9 @@ The handle rightly ends when the request starts. Only `Lease.Release` repeated a
 
 ## Fix
 
-Each client keeps such a lease as an *orphan*, until an answer shows its end, the caller resumes it, or its session ends. After the lease's own TTL it releases the orphan, until that succeeds.
+Each client keeps such a lease as an *orphan*, until an answer shows its end, the caller resumes it, or its session ends. One TTL of the lease after the last request with its token, it releases the orphan, until that succeeds.
 A release at once would break a caller that repeats its transaction after a false condition. The TTL is the time that this caller has without a session too.
-The release holds back later calls on its key, so no resumption succeeds while it can still apply.
+No resumption succeeds while that release can still apply. The first version [missed concurrent requests](release-behind-resumed-handle.md).
 
 The exit of a block releases an orphan at once, also one without a session. It does not while the transaction is unfinished, which the release would make fail.
 

@@ -11,6 +11,7 @@ import epochkv
 from cluster import wait_until
 from epochkv import Transaction
 from epochkv._blocking.threads import get_loop_thread
+from epochkv.api import protocol_pb2 as protocol
 
 
 def fail_release(client, lease):
@@ -34,6 +35,31 @@ def test_resumed_lease_outlasts_its_failed_transaction(client, key):
     time.sleep(1.5)
     assert resumed.is_held()
     assert client.get(key).token == lease.token
+
+
+@pytest.mark.parametrize("is_cancelled_first", [True, False])
+def test_resumed_lease_outlasts_its_cancelled_transfer(client, proxy, key, is_cancelled_first):
+    proxy.default_fault = lambda attempt: (
+        None if attempt.request.operation == protocol.OPERATION_LEASE_TRANSFER else attempt.forward()
+    )
+
+    async def resume_during_transfer():
+        async with epochkv.aio.Client([proxy.address], endpoints_only=True) as holder:
+            session = await holder.open_session(key + "session", ttl=3600)
+            lease = await holder.lock(key, session=session)
+            transfer = asyncio.create_task(lease.transfer("successor"))
+            await asyncio.sleep(0.1)
+            if is_cancelled_first:
+                transfer.cancel()
+            else:
+                asyncio.get_running_loop().call_later(0.3, transfer.cancel)
+            resumed = await holder.resume_lease(key, lease.token, session=session)
+            assert transfer.done()
+            await asyncio.sleep(1)
+            assert resumed.is_held()
+            assert client.get(key).token == lease.token
+
+    asyncio.run(resume_during_transfer())
 
 
 def test_exit_leaves_a_lease_to_its_unfinished_transaction(cluster, key):

@@ -90,6 +90,7 @@ type progress struct {
 	// hasCallerSeenVersion is true if the request has come with an idempotency key and a seen version.
 	hasCallerSeenVersion bool
 	hasEndedLease        bool
+	isRelease            bool
 	// skipsBarriers is true if no further barrier applies to the call.
 	skipsBarriers bool
 	// isOverdueRenewal is true while the call is in Engine.overdueRenewals.

@@ -44,9 +44,11 @@ type Caller interface {
 
 // Observer sees all calls, whoever has started them.
 type Observer interface {
-	// ObserveStart precedes the first attempt of a valid request. If it returns true, the request has ended a lease's
+	// ObserveStart precedes the first attempt of a valid request. With hasEndedLease, the request has ended a lease's
 	// handle, and the call's CallerTimeout acts as its Timeout.
-	ObserveStart(request *api.Request) (hasEndedLease bool)
+	ObserveStart(request *api.Request) (hasEndedLease, isRelease bool)
+	// ObserveReleaseEnd precedes the Handler of a call for which ObserveStart has returned isRelease.
+	ObserveReleaseEnd(request *api.Request)
 	// ObserveResponse precedes the call's Handler.
 	ObserveResponse(call *Call, response *api.Response)
 }

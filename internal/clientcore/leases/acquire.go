@@ -78,8 +78,8 @@ type Acquisition struct {
 	slowWriteTime  time.Duration
 	// mayHaveHeld is true once the lease may have been granted, which others can have seen. Any failure is then unknown.
 	mayHaveHeld bool
-	// resumedOrphan is the former handle of the lease with options.Token, if its session was going to release that lease.
-	resumedOrphan *Lease
+	// A resumption sends no renewal while a release of its token is unfinished, and repeats one that a release has overlapped.
+	isWaitingForRelease, hasConcurrentRelease bool
 	// cause is not nil once the Acquisition has failed. timer then bounds the wait for its withdrawal.
 	cause error
 	timer scheduler.Timer
@@ -96,9 +96,7 @@ func (m *Manager) Acquire(options LeaseOptions, onDone func(*Lease, calls.Result
 		a.options.SessionProof = session.sessionProof
 	}
 	if a.token = options.Token; a.token != 0 {
-		if found := m.orphans[leaseID{string(options.Key), a.token}]; found != nil {
-			a.resumedOrphan = found.lease
-		}
+		m.resumptions[string(options.Key)] = append(m.resumptions[string(options.Key)], a)
 		a.confirm()
 	} else {
 		a.request()
@@ -111,7 +109,11 @@ func (m *Manager) Acquire(options LeaseOptions, onDone func(*Lease, calls.Result
 func (a *Acquisition) Cancel(cause error) {
 	if a.cause == nil && a.onDone != nil {
 		a.cause = cause
-		a.manager.calls.Cancel(a.call, cause)
+		if a.isWaitingForRelease {
+			a.finish(nil, calls.Result{Err: fmt.Errorf("%w (a release of token %d is unfinished)", cause, a.token)})
+		} else {
+			a.manager.calls.Cancel(a.call, cause)
+		}
 	}
 }
 
@@ -213,7 +215,11 @@ func (a *Acquisition) wait() {
 
 // confirm renews a grant, whose TTL started at a time that this client does not know.
 func (a *Acquisition) confirm() {
-	a.do(&api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Token: a.token}, a.handleConfirmation)
+	m, key := a.manager, a.options.Key
+	a.hasConcurrentRelease = false
+	if a.isWaitingForRelease = a.options.Token != 0 && (m.isReleasing(key, a.token) || m.isReleasing(key, 0)); !a.isWaitingForRelease {
+		a.do(&api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Token: a.token}, a.handleConfirmation)
+	}
 }
 
 // handleConfirmation handles the result of a write that starts the lease's TTL.
@@ -226,6 +232,8 @@ func (a *Acquisition) handleConfirmation(result calls.Result) {
 		a.finish(nil, calls.Result{Err: failure.ErrLeaseLost})
 	case isReplayOfEndedLease(result.Response):
 		a.restart()
+	case a.hasConcurrentRelease:
+		a.confirm()
 	case a.options.Token != 0 && !a.adoptLease(result.Response):
 		a.finish(nil, calls.Result{Err: fmt.Errorf("%w: the lease has session %q with token %d, expected %q with token %d", failure.ErrInvalid,
 			result.Response.SessionKey, result.Response.SessionToken, a.options.SessionKey, a.options.SessionToken)})
@@ -338,6 +346,11 @@ func newGiveBackRequest(key []byte, clusterID, ticket, token uint64) *api.Reques
 
 func (a *Acquisition) giveBack(onDone func(calls.Result)) {
 	request, predecessor := newGiveBackRequest(a.options.Key, a.clusterID, a.ticket, a.token), a.call
+	if a.manager.isInUse(request) {
+		a.options.Session.releaseLater(request)
+		onDone(calls.Result{})
+		return
+	}
 	a.call = a.manager.calls.Do(request.CloneVT(), a.options.TTL, func(result calls.Result) {
 		if result.Err != nil && !isLeaseGone(result.Err) {
 			a.options.Session.releaseLater(request)
@@ -357,8 +370,9 @@ var ErrGrantEnded = errors.New("the lease may have been granted, and has ended")
 func (a *Acquisition) finish(lease *Lease, result calls.Result) {
 	a.manager.scheduler.StopTimer(&a.timer)
 	a.manager.scheduler.RemoveTask(a.taskID)
-	if former := a.resumedOrphan; former != nil && lease == nil {
-		former.addOrphan(former.ttl)
+	if a.options.Token != 0 {
+		a.isWaitingForRelease = false
+		a.manager.removeResumption(a)
 	}
 	if a.mayHaveHeld && result.Err != nil && !errors.Is(result.Err, failure.ErrUnknown) {
 		result = calls.Result{Err: &failure.UnknownError{Cause: fmt.Errorf("%w; %w", result.Err, ErrGrantEnded)}}

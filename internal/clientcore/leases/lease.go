@@ -40,6 +40,8 @@ type Lease struct {
 	next *Lease
 	// isShared is set if the key can have other holders.
 	isShared bool
+	// isResumed is set if the caller has supplied the token.
+	isResumed bool
 	// scheduledAt is the last time at which that of the next renewal was chosen, or 0.
 	scheduledAt time.Duration
 	attachment
@@ -49,8 +51,9 @@ type Lease struct {
 func (m *Manager) newLease(options *LeaseOptions, token uint64, confirmation calls.Result) *Lease {
 	l := &Lease{
 		manager: m, key: options.Key, holder: string(options.Holder), clusterID: confirmation.Response.ClusterId,
-		token: token, ttl: options.TTL, isShared: options.PermitCount != 0,
+		token: token, ttl: options.TTL, isShared: options.PermitCount != 0, isResumed: options.Token != 0,
 	}
+	m.removeOrphan(l.key, token)
 	l.sessionProof = confirmation.Response.SessionProof
 	l.attachTo(options.Session)
 	l.timer.Value = l
@@ -120,11 +123,10 @@ func (l *Lease) Transfer(successor []byte, timeout time.Duration, onDone func(ca
 
 func (l *Lease) giveUp(request *api.Request, timeout time.Duration, onDone func(calls.Result)) *calls.Call {
 	l.endWith(failure.ErrLeaseReleased)
+	l.addOrphan(l.ttl)
 	request.IsOrdered = l.manager.OrdersWrites
 	return l.manager.calls.Do(request, timeout, func(result calls.Result) {
-		if result.Err != nil && !isLeaseGone(result.Err) {
-			l.addOrphan(l.manager.scheduler.AddJitter(maxRetryDelay))
-		}
+		l.handleReleaseEnd(result)
 		onDone(result)
 	})
 }

@@ -30,6 +30,10 @@ type Manager struct {
 	leases    leaseIndex
 	// orphans holds the attached leases whose handles have ended, and which may still exist.
 	orphans map[leaseID]*orphan
+	// releaseCounts counts the unfinished calls that can free each lease.
+	releaseCounts map[releaseID]int
+	// resumptions holds the unfinished Acquisitions that have LeaseOptions.Token, by their key.
+	resumptions map[string][]*Acquisition
 	// withdrawals holds the time until which each unfinished withdrawal delays the client's close.
 	withdrawals map[*Acquisition]time.Duration
 	// endedRenewals wait for RecycleRenewals.
@@ -41,6 +45,7 @@ func New(scheduler *scheduler.Scheduler, caller calls.Caller, owners Owners) *Ma
 	return &Manager{
 		scheduler: scheduler, calls: caller, owners: owners,
 		leases: leaseIndex{}, orphans: map[leaseID]*orphan{}, withdrawals: map[*Acquisition]time.Duration{},
+		releaseCounts: map[releaseID]int{}, resumptions: map[string][]*Acquisition{},
 	}
 }
 
@@ -57,11 +62,17 @@ func (m *Manager) IsWithdrawing() bool {
 	return false
 }
 
-// ObserveStart ends the handles whose leases request can free.
-func (m *Manager) ObserveStart(request *api.Request) (hasEndedLease bool) {
-	if len(m.orphans) > 0 && request.Operation == api.Operation_OPERATION_LEASE_RENEW {
+// ObserveStart ends the handles whose leases request can free, and holds back their resumptions until ObserveReleaseEnd.
+func (m *Manager) ObserveStart(request *api.Request) (hasEndedLease, isRelease bool) {
+	if len(m.orphans) > 0 && request.Operation == api.Operation_OPERATION_LEASE_RENEW && !m.isResuming(request.Key, request.Token) {
 		m.removeOrphan(request.Key, request.Token) // The caller has taken the lease over by its token.
 	}
+	isRelease = m.beginReleases(request)
+	return isRelease && m.EndReleasedHandles(request), isRelease
+}
+
+// EndReleasedHandles ends the handles whose leases request can free, and reports whether there was one.
+func (m *Manager) EndReleasedHandles(request *api.Request) bool {
 	return len(m.leases) > 0 && m.leases.endReleased(request)
 }
 

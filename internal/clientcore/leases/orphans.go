@@ -41,6 +41,25 @@ func (m *Manager) removeOrphan(key []byte, token uint64) {
 	}
 }
 
+// restartOrphanTimer follows a call with token. The caller has another TTL to repeat that call.
+func (m *Manager) restartOrphanTimer(key []byte, token uint64) {
+	if found := m.orphans[leaseID{string(key), token}]; found != nil {
+		m.scheduler.SetTimer(&found.timer, m.scheduler.Now()+found.lease.ttl)
+	}
+}
+
+// handleReleaseEnd follows a call that should have freed the lease, whose handle l has ended.
+func (l *Lease) handleReleaseEnd(result calls.Result) {
+	m := l.manager
+	switch found := m.orphans[leaseID{string(l.key), l.token}]; {
+	case found == nil:
+	case isLeaseGone(result.Err):
+		found.remove()
+	default:
+		m.scheduler.SetTimer(&found.timer, m.scheduler.Now()+m.scheduler.AddJitter(maxRetryDelay))
+	}
+}
+
 func (o *orphan) remove() {
 	l := o.lease
 	l.manager.scheduler.StopTimer(&o.timer)
@@ -51,17 +70,13 @@ func (o *orphan) remove() {
 // HandleTimer implements scheduler.Handler.
 func (o *orphan) HandleTimer() {
 	l, m := o.lease, o.lease.manager
-	if l.session.Err() != nil {
-		return
+	switch request := l.newRequest(api.Operation_OPERATION_LEASE_RELEASE); {
+	case l.session.Err() != nil:
+	case m.hasHandle(l.key, l.token):
+		o.remove()
+	case m.isInUse(request): // The end of that call restarts the timer.
+	default:
+		// A later renewal must not succeed while the release can still apply.
+		m.calls.Abandon(m.calls.Do(request, l.session.ttl, l.handleReleaseEnd))
 	}
-	release := m.calls.Do(l.newRequest(api.Operation_OPERATION_LEASE_RELEASE), l.session.ttl, func(result calls.Result) {
-		switch _, isPending := l.session.orphans[o]; {
-		case !isPending:
-		case isLeaseGone(result.Err):
-			o.remove()
-		default:
-			m.scheduler.SetTimer(&o.timer, m.scheduler.Now()+m.scheduler.AddJitter(maxRetryDelay))
-		}
-	})
-	m.calls.Abandon(release) // A later renewal must not succeed while the release can still apply.
 }

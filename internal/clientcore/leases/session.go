@@ -57,7 +57,11 @@ func (l *Lease) releaseLater(request *api.Request) {
 	}
 	m, timer := l.manager, &scheduler.Timer{}
 	timer.Value = scheduler.Func(func() {
-		if l.Err() != nil {
+		if l.Err() != nil || m.hasHandle(request.Key, request.Token) {
+			return
+		}
+		if request.Operation != api.Operation_OPERATION_RESOLVE && m.isInUse(request) {
+			l.releaseLater(request)
 			return
 		}
 		m.calls.Do(request.CloneVT(), l.ttl, func(result calls.Result) {

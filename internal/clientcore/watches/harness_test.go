@@ -56,7 +56,8 @@ func (c testClient) Tick() { c.scheduler.RunTimers() }
 // noObserver stands for the leases.
 type noObserver struct{}
 
-func (noObserver) ObserveStart(*api.Request) bool                       { return false }
+func (noObserver) ObserveStart(*api.Request) (_, _ bool)                { return false, false }
+func (noObserver) ObserveReleaseEnd(*api.Request)                       {}
 func (noObserver) ObserveResponse(*calls.Call, *api.Response)           {}
 func (noObserver) ObserveEvents([]*api.Event)                           {}
 func (noObserver) ObserveList(_, _, _ []byte) func([]*api.Record, bool) { return nil }

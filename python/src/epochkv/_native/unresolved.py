@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from typing import TYPE_CHECKING, Any
 
 from .._errors import Error, OutcomeUnknownError, PermissionDeniedError
@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 _IDEMPOTENCY_RETENTION_SECONDS = 600.0
 # A denied request is repeated once a second, until the write's outcome would have expired.
 _MAX_DENIAL_COUNT = 60
+_GIVE_BACK_RETRY_SECONDS = 0.5
 _ACQUISITIONS = (protocol.OPERATION_LEASE_ACQUIRE, protocol.OPERATION_LOCK_ENQUEUE, protocol.OPERATION_LEASE_CLAIM)
 _LEASE_ENDS = (
     protocol.OPERATION_DELETE,
@@ -44,6 +45,9 @@ def _list_ended_leases(request: Request) -> set[tuple[bytes, int]]:
 class UnresolvedWrites:
     def __init__(self, engine: "Engine") -> None:
         self.barriers = Barriers()
+        # A give-back is dropped with has_handle(key, token), and postponed with is_in_use(key, ticket, token).
+        self.has_handle: Callable[[bytes, int], bool] = lambda *_: False
+        self.is_in_use: Callable[[bytes, int, int], bool] = lambda *_: False
         self._engine = engine
         # The cluster and the expiry of each idempotency key with an unknown write, oldest first.
         self._unknown_keys: dict[bytes, tuple[int, float]] = {}
@@ -97,6 +101,8 @@ class UnresolvedWrites:
 
     def give_back(self, key: bytes, cluster_id: int, ticket: int, token: int) -> None:
         """Cancels ticket, or else releases token, in the background. Later calls on key wait for that."""
+        if self._engine.closed_error:
+            return
         barrier = self._add_barrier([key], {(key, token)} if token else set(), None)
         self._start_task(barrier, self._give_back(key, cluster_id, ticket, token))
 
@@ -157,6 +163,12 @@ class UnresolvedWrites:
             await self._give_back(resolution.key, resolution.cluster_id, outcome.ticket, outcome.token)
 
     async def _give_back(self, key: bytes, cluster_id: int, ticket: int, token: int) -> None:
+        if self.has_handle(key, token):
+            return
+        if self.is_in_use(key, ticket, token):
+            # It leaves its barrier, for which a resumption waits.
+            self._engine.loop.call_later(_GIVE_BACK_RETRY_SECONDS, self.give_back, key, cluster_id, ticket, token)
+            return
         request = Request(operation=protocol.OPERATION_LOCK_CANCEL, key=key, cluster_id=cluster_id, ticket=ticket)
         if ticket == 0:
             request.operation, request.token = protocol.OPERATION_LEASE_RELEASE, token

@@ -68,6 +68,25 @@ class Acquisition:
             self._ticket = self._token = 0
             raise
 
+    async def resume_lease(self) -> Lease:
+        """Returns no handle while a release of its token can still apply."""
+        key, orphans = self._template.key, self._caller.handles.orphans
+        with orphans.track_resumption(key, self._template.token) as resumption:
+            while True:
+                try:
+                    async with asyncio.timeout(self._get_timeout()):
+                        await orphans.wait_for_releases(key, resumption)
+                except TimeoutError:
+                    message = f"a release of lease {decode_key(key)!r} is still unfinished after {self._timeout:g} s"
+                    raise UnavailableError(message) from None
+                # Unlike a renewal, a read also follows the cancellation of a ticket, which can free the lease.
+                get = Request(operation=protocol.OPERATION_GET, key=key)
+                await self._caller.engine.wait_for_earlier_writes(get, self._get_timeout(), is_write=False)
+                lease = await self.acquire_lease()
+                if not resumption.has_concurrent_release:
+                    return lease
+                lease.detach()
+
     async def wait_for_lock(self) -> Lease:
         """Joins the queue again whenever its waiter or its grant has expired. No outcome stays unknown."""
         engine, template = self._caller.engine, self._template

@@ -259,8 +259,7 @@ class Client:
         """Renews the lease with token, as from a transaction, and returns its handle. session must be the lease's."""
         require_arguments(token=token)
         request = _build_write(protocol.OPERATION_LEASE_RENEW, key, None, token, None)
-        with self._caller.handles.orphans.track_request([(request.key, token)]):
-            return await Acquisition(self._caller, request, session, self._caller.timeout).acquire_lease()
+        return await Acquisition(self._caller, request, session, self._caller.timeout).resume_lease()
 
     async def campaign(
         self,

@@ -38,6 +38,7 @@ class Handles:
         self._timers: dict[float, tuple[asyncio.TimerHandle, dict[Lease, None]]] = {}
         self._suspend_check: asyncio.Task[None] | None = None
         engine.on_succession = self.end_all
+        engine.unresolved.has_handle, engine.unresolved.is_in_use = self._has_handle, self._is_in_use
 
     def add_lease(self, lease: "Lease") -> None:
         self.leases.setdefault(lease._key, {}).setdefault(_get_group_id(lease), []).append(lease)
@@ -80,7 +81,7 @@ class Handles:
             for lease in self._list_by_token(key, token):
                 lease._end(reason)
                 self.orphans.add_lease(lease)
-        return self.orphans.track_request(lease_ids)
+        return self.orphans.track_release(lease_ids)
 
     def observe_grant(self, lease: "Lease") -> None:
         """Ends each exclusive handle of the key that a later grant has replaced, which can be lease itself."""
@@ -104,6 +105,17 @@ class Handles:
             if event.type in (protocol.EVENT_TYPE_RELEASE, protocol.EVENT_TYPE_EXPIRE):
                 self.end_token(record.key, record.token, f"the lease has ended at version {record.version}")
             self.observe_state(record.key, record.version, record.token)
+
+    def _has_handle(self, key: bytes, token: int) -> bool:
+        return bool(self._list_by_token(key, token))
+
+    def _is_in_use(self, key: bytes, ticket: int, token: int) -> bool:
+        """Reports whether a give-back could free a lease that a caller is releasing or resuming, or has resumed."""
+        if token:
+            return self.orphans.has_request((key, token))
+        # The token of a ticket is not lower than it, and only a resumption gives it a second handle.
+        tokens = [lease.token for lease in self._list_handles(key) if lease._is_resumed]
+        return max(tokens + self.orphans.list_resumed_tokens(key), default=0) >= ticket
 
     def _list_by_token(self, key: bytes, token: int) -> list["Lease"]:
         candidates = self._copy_group(key, _EXCLUSIVE_GROUP_ID) + self._copy_group(key, token)

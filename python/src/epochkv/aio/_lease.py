@@ -51,6 +51,7 @@ class Lease:
         self._key: bytes = request.key
         self._holder: bytes = grant.holder
         self._is_shared = bool(request.permit_count or grant.permit_count)
+        self._is_resumed = request.operation == protocol.OPERATION_LEASE_RENEW
         self._cluster_id: int = request.cluster_id
         self._caller = caller
         self._session = session
@@ -154,16 +155,19 @@ class Lease:
         was_held, self._has_begun_release = self.is_held(), True
         self._end_all_handles()
         try:
-            with self._caller.handles.orphans.track_request([(self._key, self.token)]):
+            with self._caller.handles.orphans.track_release([(self._key, self.token)]):
                 await self._caller.write(request, timeout)
         except LeaseLostError as error:
             if was_held:
                 self._end_reasons[0] = str(error)
             raise
         except BaseException:
-            if self._session and self._session.is_held():
-                self._abandon()  # No TTL would free the key.
+            self._give_back_if_attached()
             raise
+
+    def _give_back_if_attached(self) -> None:
+        if self._session and self._session.is_held():  # No TTL would free the key.
+            self._caller.engine.unresolved.give_back(self._key, self._cluster_id, 0, self.token)
 
     def _abandon(self) -> None:
         """Ends the handle, and releases the lease in the background."""

@@ -36,8 +36,9 @@ final class Acquisition {
     private boolean isDone;
     /** It is null until a withdrawal begins. */
     private Barriers.Barrier barrier;
-    /** The orphan that a resumption gives a new handle, or null. */
-    private Orphans.Orphan resumedOrphan;
+    /** A resumption sends no renewal while a release of its token is unfinished, and repeats one that a release has overlapped. */
+    private boolean isWaitingForRelease;
+    private boolean hasConcurrentRelease;
 
     enum Kind {
         TRY_LOCK(Operation.LEASE_ACQUIRE), SESSION(Operation.LEASE_ACQUIRE), LOCK(Operation.LOCK_ENQUEUE),
@@ -68,7 +69,7 @@ final class Acquisition {
         token = existingToken;
         timer.set(timeout == 0 ? Clock.NEVER : loop.now + timeout);
         if (kind == Kind.RESUME) {
-            resumedOrphan = engine.leases.orphans.beginCall(key, token);
+            engine.leases.orphans.beginResumption(key, this);
             confirmGrant();
         } else {
             requestLease();
@@ -78,7 +79,27 @@ final class Acquisition {
     void cancel(EpochKvException cause) {
         if (failure == null && !isDone) {
             failure = cause;
-            engine.cancel(call, cause);
+            if (isWaitingForRelease) {
+                isWaitingForRelease = false;
+                reportFailure();
+            } else {
+                engine.cancel(call, cause);
+            }
+        }
+    }
+
+    long getToken() {
+        return token;
+    }
+
+    /** releasedToken is 0 for a LOCK_CANCEL. */
+    void observeReleaseStart(long releasedToken) {
+        hasConcurrentRelease |= releasedToken == 0 || releasedToken == token;
+    }
+
+    void observeReleaseEnd() {
+        if (isWaitingForRelease) {
+            confirmGrant();
         }
     }
 
@@ -171,6 +192,11 @@ final class Acquisition {
 
     /** Renews a grant, whose TTL started at a time that this client does not know. */
     private void confirmGrant() {
+        hasConcurrentRelease = false;
+        isWaitingForRelease = kind == Kind.RESUME && engine.leases.orphans.isReleasing(key, token);
+        if (isWaitingForRelease) {
+            return;
+        }
         Request request = new Request(Operation.LEASE_RENEW, key);
         request.token = token;
         send(request, this::handleConfirmation);
@@ -190,12 +216,14 @@ final class Acquisition {
                     + "\" with token " + current.sessionToken + ", expected \"" + sessionKey + "\" with token " + sessionToken));
         } else if (findSessionEnd() != null) {
             withdraw(findSessionEnd());
+        } else if (hasConcurrentRelease) {
+            confirmGrant();
         } else if (options.session == null && loop.now - ended.firstAttemptAt > options.ttl / 2) {
             handleSlowConfirmation(loop.now - ended.firstAttemptAt);
         } else {
             markDone(true);
             timer.set(Clock.NEVER);
-            successHandler.accept(new Lease(client, key, token, options, ended));
+            successHandler.accept(new Lease(client, key, token, options, ended, kind == Kind.RESUME));
         }
     }
 
@@ -264,8 +292,7 @@ final class Acquisition {
     }
 
     private void giveBack() {
-        // Only the removal of a waiter is answered with its ticket.
-        engine.leases.giveBack(key, clusterId, token, ticket, options, ended -> endWithdrawal(ended.error != null || ended.response.ticket == 0));
+        engine.leases.giveBack(key, clusterId, token, ticket, options, hasRemovedWaiter -> endWithdrawal(!hasRemovedWaiter));
     }
 
     private void endWithdrawal(boolean mayHaveBeenGranted) {
@@ -284,8 +311,8 @@ final class Acquisition {
 
     private void markDone(boolean hasHandle) {
         isDone = true;
-        if (resumedOrphan != null) {
-            resumedOrphan.endCall(hasHandle);
+        if (kind == Kind.RESUME) {
+            engine.leases.orphans.endResumption(key, this, hasHandle);
         }
     }
 }

@@ -13,8 +13,8 @@ final class Call {
     boolean skipsBarriers;
     /** The sequence number of the last barrier before the call's start. */
     long barrierSequence;
-    /** The orphans that a success frees. */
-    List<Orphans.Orphan> releasedOrphans = List.of();
+    /** The leases that a success frees. */
+    List<Orphans.LeaseId> releasedLeases = List.of();
 
     /** The result: a successful response, or an error. */
     Response response;

@@ -81,7 +81,7 @@ final class Engine implements Pool.Listener {
         if (call.request.arguments.getSize() > Request.MAX_ARGUMENT_BYTES) {
             fail(call, ErrorCode.TOO_LARGE, call.request.arguments.getSize() + " bytes exceed the limit of a frame");
         } else {
-            call.releasedOrphans = leases.observeStart(call.request);
+            call.releasedLeases = leases.observeStart(call.request);
             dispatch(call, false);
         }
     }
@@ -561,8 +561,8 @@ final class Engine implements Pool.Listener {
         call.error = error;
         calls.remove(call);
         call.supersededIds.forEach(supersededAttempts::remove);
-        for (Orphans.Orphan orphan : call.releasedOrphans) {
-            orphan.endCall(error == null || error.isLeaseGone() && call.request.steps.isEmpty());
+        for (Orphans.LeaseId id : call.releasedLeases) {
+            leases.orphans.endRelease(id, error == null || error.isLeaseGone() && call.request.steps.isEmpty());
         }
         call.handler.accept(call);
     }

@@ -25,6 +25,8 @@ public final class Lease implements AutoCloseable {
     /** Is 0 unless the lease is a session. */
     final long sessionProof;
     final Client client;
+    /** Is true if the caller has supplied the token. */
+    final boolean isResumed;
     /** Is true while each request that should have freed the lease has failed. {@link Orphans} sets it. */
     volatile boolean needsRelease;
 
@@ -48,7 +50,8 @@ public final class Lease implements AutoCloseable {
     private Call renewal;
 
     /** confirmation is the call that has acquired or renewed the lease. */
-    Lease(Client client, String key, long token, LeaseOptions options, Call confirmation) {
+    Lease(Client client, String key, long token, LeaseOptions options, Call confirmation, boolean isResumed) {
+        this.isResumed = isResumed;
         this.client = client;
         this.key = key;
         this.token = token;
@@ -184,6 +187,10 @@ public final class Lease implements AutoCloseable {
                 throw createError(ErrorCode.LEASE_LOST).copyWithStackTrace();
             }
         }
+    }
+
+    long getTtl() {
+        return options.ttl;
     }
 
     boolean isShared() {

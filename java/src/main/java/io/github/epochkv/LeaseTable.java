@@ -54,15 +54,15 @@ final class LeaseTable {
 
     /**
      * Ends the handles that request can free. Its answer would come too late, because the next holder's can precede it.
-     * Returns the orphans among those leases, each of which needs {@link Orphans.Orphan#endCall}.
+     * Returns those leases, each of which needs {@link Orphans#endRelease}.
      */
-    List<Orphans.Orphan> observeStart(Request request) {
-        List<Orphans.Orphan> released = List.of();
-        if (request.operation.isRelease()) {
+    List<Orphans.LeaseId> observeStart(Request request) {
+        List<Orphans.LeaseId> released = List.of();
+        if (request.operation.isRelease() && request.token != 0 || request.operation == Operation.LOCK_CANCEL) {
             released = beginRelease(request, request.key, request.token, released);
         }
         for (Transaction.Step step : request.steps) {
-            if (step.operation() != null && step.operation().isRelease()) {
+            if (step.operation() != null && step.operation().isRelease() && step.token() != 0) {
                 released = beginRelease(request, step.key(), step.token(), released);
             }
         }
@@ -71,16 +71,32 @@ final class LeaseTable {
 
     /** Is {@link #observeStart} for a request that this client does not send. */
     void observeUnsent(Request request) {
-        observeStart(request).forEach(orphan -> orphan.endCall(false));
+        observeStart(request).forEach(id -> orphans.endRelease(id, false));
     }
 
-    /** Returns released with the orphan of the lease, if it has one. */
-    private List<Orphans.Orphan> beginRelease(Request request, String key, long token, List<Orphans.Orphan> released) {
+    /** Returns released with the lease. */
+    private List<Orphans.LeaseId> beginRelease(Request request, String key, long token, List<Orphans.LeaseId> released) {
         for (Lease lease : findHandles(request, key, token)) {
             lease.endByRequest();
         }
-        Orphans.Orphan orphan = orphans.beginCall(key, token);
-        return orphan == null ? released : Stream.concat(released.stream(), Stream.of(orphan)).toList();
+        Orphans.LeaseId id = new Orphans.LeaseId(key, token);
+        orphans.beginRelease(id);
+        return Stream.concat(released.stream(), Stream.of(id)).toList();
+    }
+
+    boolean hasHandle(String key, long token) {
+        return Stream.concat(getGroup(key, EXCLUSIVE_GROUP_ID).stream(), getGroup(key, token).stream()).anyMatch(lease -> lease.getToken() == token);
+    }
+
+    /** Reports whether a give-back could free a lease that has a handle, or an unfinished release or resumption. */
+    private boolean isInUse(String key, long token, long ticket) {
+        if (token != 0) {
+            return hasHandle(key, token) || orphans.hasCall(new Orphans.LeaseId(key, token));
+        }
+        // The token of a ticket is not lower than it, and only a resumption gives it a second handle.
+        return orphans.listResumptions(key).stream().anyMatch(resumption -> resumption.getToken() >= ticket)
+                || leasesByKey.getOrDefault(key, Map.of()).values().stream().flatMap(List::stream)
+                        .anyMatch(lease -> lease.isResumed && lease.getToken() >= ticket);
     }
 
     void observeOutcome(Request request, Response response) {
@@ -108,16 +124,21 @@ final class LeaseTable {
     }
 
     /**
-     * Frees the lease with token, or removes the waiter with ticket, and passes the first call to handler.
+     * Frees the lease with token, or removes the waiter with ticket, and tells handler whether the first call has removed a waiter.
      * No TTL frees a lease in a session, so that call is repeated until it has an outcome or the session ends.
      */
-    void giveBack(String key, long clusterId, long token, long ticket, LeaseOptions options, Consumer<Call> handler) {
+    void giveBack(String key, long clusterId, long token, long ticket, LeaseOptions options, Consumer<Boolean> handler) {
+        if (isInUse(key, token, ticket)) {
+            handler.accept(false);
+            giveBackLater(key, clusterId, token, ticket, options);
+            return;
+        }
         Request request = new Request(ticket == 0 ? Operation.LEASE_RELEASE : Operation.LOCK_CANCEL, key);
         request.clusterId = clusterId;
         request.token = ticket == 0 ? token : 0;
         request.arguments.putNumber(Request.TICKET, ticket);
         Call call = new Call(request, engine.loop.now + options.ttl, ended -> {
-            handler.accept(ended);
+            handler.accept(ended.error == null && ended.response.ticket != 0); // Only that removal is answered with its ticket.
             if (ended.error != null && !ended.error.isLeaseGone()) {
                 giveBackLater(key, clusterId, token, ticket, options);
             }
@@ -128,8 +149,8 @@ final class LeaseTable {
 
     /** Follows a failure to free a lease. */
     private void giveBackLater(String key, long clusterId, long token, long ticket, LeaseOptions options) {
-        if (options.session != null && options.session.isValid()) {
-            engine.loop.createTimer(() -> giveBack(key, clusterId, token, ticket, options, ended -> { }))
+        if (options.session != null && options.session.isValid() && !hasHandle(key, token)) {
+            engine.loop.createTimer(() -> giveBack(key, clusterId, token, ticket, options, hasRemovedWaiter -> { }))
                     .set(engine.loop.now + Clock.addJitter(Orphans.RELEASE_RETRY_DELAY));
         }
     }

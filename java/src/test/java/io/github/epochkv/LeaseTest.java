@@ -239,7 +239,8 @@ class LeaseTest extends ClusterTestBase {
         confirmation.response = new Response();
         List<Lease> leases = Cluster.callOnLoop(client, () -> {
             confirmation.firstAttemptAt = client.engine.loop.now;
-            return LongStream.rangeClosed(1, 200_000).mapToObj(token -> new Lease(client, key, token, LONG_TTL.asShared(), confirmation)).toList();
+            return LongStream.rangeClosed(1, 200_000)
+                    .mapToObj(token -> new Lease(client, key, token, LONG_TTL.asShared(), confirmation, false)).toList();
         });
         long endedCount = Cluster.callOnLoop(client, () -> {
             ThreadMXBean threads = ManagementFactory.getThreadMXBean();

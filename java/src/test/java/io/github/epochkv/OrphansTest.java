@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Leases whose handles have ended before them. */
@@ -36,6 +38,28 @@ class OrphansTest extends ClusterTestBase {
             resumed = client.resumeLease(key, lease.getToken(), session).join();
         }
         Thread.sleep(1500);
+        assertTrue(resumed.isValid());
+        assertEquals(resumed.getToken(), client.get(key).join().orElseThrow().getToken());
+    }
+
+    @Test
+    void resumptionWaitsForAnUnfinishedReleaseAndOutlastsItsFailure() throws InterruptedException {
+        Session session = client.openSession(key + "/session", HOUR_TTL).join();
+        Lease lease = client.lock(key, HOUR_TTL.inSession(session)).join();
+        // This barrier keeps the transfer unsent until its cancellation.
+        CompletableFuture<Barriers.Barrier> barrier = new CompletableFuture<>();
+        client.engine.loop.execute(() -> barrier.complete(client.engine.barriers.add(List.of(key))));
+        CompletableFuture<Void> transfer = lease.transfer("successor");
+        Orphans.LeaseId id = new Orphans.LeaseId(key, lease.getToken());
+        client.engine.loop.execute(() -> client.engine.leases.orphans.beginRelease(id));
+        CompletableFuture<Lease> resumption = client.resumeLease(key, lease.getToken(), session);
+        transfer.cancel(true);
+        client.engine.loop.execute(() -> client.engine.removeBarrier(barrier.join()));
+        Thread.sleep(1000);
+        assertFalse(resumption.isDone());
+        client.engine.loop.execute(() -> client.engine.leases.orphans.endRelease(id, false));
+        Lease resumed = resumption.join();
+        Thread.sleep(1000);
         assertTrue(resumed.isValid());
         assertEquals(resumed.getToken(), client.get(key).join().orElseThrow().getToken());
     }
