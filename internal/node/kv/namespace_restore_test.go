@@ -47,6 +47,14 @@ func TestLeaseFromBeforeMissingWritesOnlyKeepsItsKeys(t *testing.T) {
 		o.write(newGuardedWrite(wire.NamespaceComparison_CREATE_REVISION, 2), test.expected)
 		acquisition := o.write(newGuardedWrite(wire.NamespaceComparison_CREATE_REVISION, 0), failureNone)
 		requireEqual(t, name+": the success of an acquisition", acquisition.Transaction.HasSucceeded, false)
+		o.write(&wire.NamespaceWrite{Grant: &wire.NamespaceLease{Id: 2, TtlSeconds: 3600}}, failureNone)
+		for lease, expected := range map[int64]wire.NamespaceFailure{1: test.expected, 2: failureNone, 3: failureNone} {
+			tryLock := newGuardedWrite(wire.NamespaceComparison_CREATE_REVISION, 0)
+			tryLock.Transaction.Success = newPutWrite("lock", "", lease).Transaction.Success
+			o.write(tryLock, expected)
+			tryLock.Transaction.Success = []*wire.NamespaceOperation{{Transaction: newPutWrite("lock", "", lease).Transaction}}
+			o.write(tryLock, expected)
+		}
 		swap := o.write(newGuardedWrite(wire.NamespaceComparison_MOD_REVISION, 2), failureNone)
 		requireEqual(t, name+": the success of a swap", swap.Transaction.HasSucceeded, true)
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -76,8 +77,8 @@ func (n *namespace) runTransaction(transaction *wire.NamespaceTransaction, mayWr
 	if failed := plan.addTransaction(transaction, result); failed != nil {
 		return nil, failed
 	}
-	// Such a key proves no lock: its holder can have had a successor.
-	if plan.hasEndedGuard && (plan.writtenBytes > 0 || plan.deleted.count > 0) {
+	// Such a key proves no lock: its holder can have had a successor. An acquisition that finds its own key writes nothing.
+	if plan.hasEndedGuard && (plan.writtenBytes > 0 || plan.deleted.count > 0 || n.hasPutWithEndedLease(transaction)) {
 		return nil, failureNoLease
 	}
 	if plan.writtenBytes > 0 && !n.hasSpace(plan.writtenBytes) {
@@ -85,6 +86,17 @@ func (n *namespace) runTransaction(transaction *wire.NamespaceTransaction, mayWr
 	}
 	plan.execute(transaction, result)
 	return result, nil
+}
+
+// hasPutWithEndedLease reports whether any branch of transaction, which may be nil, puts a key with a lease that exists but is not live.
+func (n *namespace) hasPutWithEndedLease(transaction *wire.NamespaceTransaction) bool {
+	hasPut := func(operation *wire.NamespaceOperation) bool {
+		if lease := operation.GetPut().GetLease(); lease != 0 {
+			return n.getLiveLeaseTTL(lease) == 0 && n.getLeaseTTL(lease) != 0
+		}
+		return n.hasPutWithEndedLease(operation.GetTransaction())
+	}
+	return slices.ContainsFunc(transaction.GetSuccess(), hasPut) || slices.ContainsFunc(transaction.GetFailure(), hasPut)
 }
 
 func getBranch(transaction *wire.NamespaceTransaction, result *wire.OperationResult) []*wire.NamespaceOperation {
