@@ -209,7 +209,8 @@ func TestRestartedOwnerServesOnlyAfterAReplicaHasMatched(t *testing.T) {
 	}
 }
 
-func TestCopyOfAWrongEntryConfirmsNoOwnerBesideAReplicaThatDiffers(t *testing.T) {
+// newClusterWithCopiedFault returns a cluster whose restarted owner B has a wrong entry, which C copies. A has the right one.
+func newClusterWithCopiedFault(t *testing.T) *cluster {
 	c := newCluster(t)
 	c.checker.isDisabled, c.clusterVersion = true, uint32(ids.ClusterVersion5)
 	c.runSteps("write A value=right")
@@ -217,8 +218,44 @@ func TestCopyOfAWrongEntryConfirmsNoOwnerBesideAReplicaThatDiffers(t *testing.T)
 	c.runSteps("settle A B")
 	c.inFlight = nil
 	c.runSteps("restart A B C\nbegin owner=B A B C\nfinish-change A B C")
+	return c
+}
+
+func TestCopyOfAWrongEntryConfirmsNoOwnerBesideAReplicaThatDiffers(t *testing.T) {
+	c := newClusterWithCopiedFault(t)
 	if value := c.readAtOwner(c.machines[1], c.machines); value != "" {
 		t.Errorf("B answers %q after C has copied its entry, expected no value", value)
+	}
+	for index, names := range []string{"A B C", "B C"} {
+		c.runSteps("begin owner=B A B C\nfinish-change " + names)
+		if value := c.readAtOwner(c.machines[1], c.machines[index:]); value != "" {
+			t.Errorf("B answers %q in a later epoch that runs on %s, expected no value", value, names)
+		}
+	}
+}
+
+func TestCopyOfAWrongEntryConfirmsNoOwnerThatRestartsAgain(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newClusterWithCopiedFault(t)
+	c.runSteps("settle A B C\nrestart B\nbegin owner=B A B C\nfinish-change A B C")
+	if value := c.readAtOwner(c.machines[1], c.machines); value == "wrong" {
+		issue.Errorf("B answers %q after its second restart, expected %q or no value", value, "right")
+	}
+}
+
+func TestOwnerComparesEntriesInALaterEpochOnceTheDifferingReplicaHasJoinedIt(t *testing.T) {
+	c := newDivergedCluster(t)
+	owner, returned := c.machines[0], c.machines[2]
+	c.clusterVersion = uint32(ids.ClusterVersion5)
+	c.runSteps("write A key=y value=missed\nwrite A key=z value=missed\nsettle A B")
+	c.inFlight = nil
+	c.runSteps("restart A B C\nbegin owner=A A B C\nfinish-change A B\nsettle A B\nbegin owner=A A B C\nfinish-change A C")
+	if value := c.readAtOwner(owner, []*machine{owner, returned}); value != "" {
+		t.Errorf("A answers %q before it has compared the entries of B, expected no value", value)
+	}
+	c.runSteps("notify A B C\nsettle A B C")
+	if value := c.readAtOwner(owner, c.machines); value != "right" {
+		t.Errorf("A answers %q after the return of B, expected %q", value, "right")
 	}
 }
 

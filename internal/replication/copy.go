@@ -131,6 +131,8 @@ type Copy struct {
 	owner *owner
 	// begunEpoch is the latest epoch that this incarnation began as its owner.
 	begunEpoch ids.Epoch
+	// earlierComparisons holds the followers' comparisons from the epochs in which this incarnation was an unconfirmed owner.
+	earlierComparisons map[ids.Node]hashComparison
 }
 
 // NewCopy returns a copy whose durable log starts after the committed position base.

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/ids"
@@ -71,6 +72,7 @@ func (c *Copy) Reconfigure(info *wire.PartitionInfo) {
 func (c *Copy) beginEpoch(active, target *wire.EpochInfo) {
 	c.begunEpoch = ids.Epoch(target.Number)
 	c.owner = newOwner(c.config.Self, active, target)
+	c.restoreComparisons()
 	// A partition's first epoch seals its own members.
 	c.owner.addSealedMembers(cmp.Or(active, target))
 	if target.AcceptsLoss && !slices.Contains(active.GetMembers(), uint32(c.config.Self)) {
@@ -200,6 +202,7 @@ func (c *Copy) Fork(child routing.Partition, storage Storage, stopServing func()
 	fork.log, fork.writtenIndex, fork.commitIndex, fork.releaseIndex = c.log.clone(), c.writtenIndex, c.commitIndex, c.releaseIndex
 	fork.isCurrentDurable, fork.needsSync, fork.begunEpoch = c.isCurrentDurable, true, c.begunEpoch
 	fork.archive, fork.sealsWithheldUntil = c.archive.clone(), c.sealsWithheldUntil
+	fork.earlierComparisons = maps.Clone(c.earlierComparisons)
 	if c.owner != nil {
 		fork.owner = c.owner.clone()
 		fork.requestAcknowledgement(c.config.Self, c.log.LastIndex())

@@ -69,7 +69,7 @@ func (c *Copy) setLearners(learners []uint32) {
 	})
 	for _, learner := range learners {
 		if !slices.Contains(o.epoch.Members, learner) && o.findFollower(ids.Node(learner)) == nil {
-			o.followers = append(o.followers, follower{node: ids.Node(learner)})
+			o.followers = append(o.followers, follower{node: ids.Node(learner), comparison: c.earlierComparisons[ids.Node(learner)]})
 		}
 	}
 }

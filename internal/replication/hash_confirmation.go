@@ -24,7 +24,7 @@ type hashConfirmation struct {
 	isRefuted bool
 }
 
-// copiedRange describes what one of the owner and a follower can have taken from the other in this epoch.
+// copiedRange describes what one of the owner and a follower can have taken from the other.
 type copiedRange struct {
 	hasEntries, hasSnapshot bool
 	// after is the index that the entries follow.
@@ -37,10 +37,33 @@ func (r *copiedRange) addEntries(after ids.LogIndex) {
 	}
 }
 
-// hashComparison is what an owner knows of one follower's comparisons. It outlasts the follower's incarnation.
+// hashComparison is what an owner knows of one follower's comparisons. It outlasts the follower's incarnation and,
+// until the owner is confirmed, the epoch.
 type hashComparison struct {
 	hasMatched, hasMismatch bool
 	copied                  copiedRange
+}
+
+// saveComparisons precedes the end of an epoch. A follower that has copied a fault copies nothing in the next one, but still has it.
+func (c *Copy) saveComparisons() {
+	if c.owner == nil || !c.owner.hashConfirmation.isPending() {
+		return
+	}
+	if c.earlierComparisons == nil {
+		c.earlierComparisons = map[ids.Node]hashComparison{}
+	}
+	for index := range c.owner.followers {
+		f := &c.owner.followers[index]
+		c.earlierComparisons[f.node] = hashComparison{hasMismatch: f.comparison.hasMismatch, copied: f.comparison.copied}
+	}
+}
+
+// restoreComparisons gives the followers of a new owner the results of saveComparisons.
+func (c *Copy) restoreComparisons() {
+	for index := range c.owner.followers {
+		f := &c.owner.followers[index]
+		f.comparison = c.earlierComparisons[f.node]
+	}
 }
 
 // SetAwaitsHashConfirmation tells an owner whether it needs a match. Its members then keep their logs until IsHashConfirmed.
@@ -79,6 +102,7 @@ func (c *Copy) handleHashComparison(f *follower, isEqual bool) {
 	case witness == nil:
 		h.isConfirmed = isRepetition
 	case copied.hasSnapshot:
+	case witness.matchIndex < c.owner.startIndex: // It would reject the fetch. The next match repeats this check.
 	case h.witness != witness.node || copied.after < h.equalAfter:
 		h.witness, h.equalAfter, h.equalIndex, h.isRefuted = witness.node, copied.after, copied.after, false
 		c.fetchFromWitness()

@@ -164,6 +164,7 @@ func (c *Copy) getOwner(epoch uint64) *owner {
 
 func (c *Copy) resign() {
 	wasServing := c.IsServing()
+	c.saveComparisons()
 	c.owner = nil
 	if wasServing {
 		c.stopServing()

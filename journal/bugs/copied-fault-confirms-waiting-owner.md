@@ -14,7 +14,7 @@ Any match ended the wait, and the owner did not learn of a mismatch.
 
 ## Fix
 
-A follower also acknowledges a mismatch. If a follower has lacked entries in this epoch, or the owner has fetched from it, its match counts only at its repetition 50 ms later.
+A follower also acknowledges a mismatch. If a follower has lacked entries [since the owner's start](new-epoch-confirms-waiting-owner.md), or the owner has fetched from it, its match counts only at its repetition 50 ms later.
 If another follower differs by then, the owner fetches the copied entries from that one, and compares them with its own. If they are equal, the difference lies before them, where the matching follower is independent.
 The members keep their logs until the owner serves. A match after a snapshot never counts beside a mismatch.
 
