@@ -187,6 +187,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Faults against joins, snapshots, large reads and accepted losses](breaking-joins-and-sessions.md)
 - [Tests that had been relaxed](relaxed-tests.md)
 - [The reproductions of earlier bugs, run again](earlier-bugs-again.md)
+- [Checks at full strength](checks-at-full-strength.md)
 - [Tests that failed by chance](unreliable-tests.md)
 - [The independent audit](independent-audit.md)
 - [An independent record of the promises of 0.4.0](promise-record.md)

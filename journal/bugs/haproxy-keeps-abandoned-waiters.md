@@ -23,7 +23,8 @@ At a grant the status is known to be 200, so that costs no status code.
 | A test at every grant | Not built. It would limit a contended lock to 25 handoffs a second. |
 | A test of 40 ms with a chunked response | It passed with a simple proxy, and failed with haproxy 2.6, in 3 of 3 runs. That closed the node's connection 212 to 223 ms after the first space, as it did with a `Content-Length`. |
 | The test with a response that ends with its connection | Built first: haproxy closes at the second space, also one that follows after 2 ms. But [a crash then looked like a grant](truncated-grant-looks-complete.md). |
-| A test of 330 ms with a chunked response | Chosen. To bound its cost, it lasts for only 5 s after an expiry or a failed test. A caller had the lock 10.3 s after its release, instead of 4.6, and the queue drains at only three abandoned waiters a second. |
+| A test of 330 ms with a chunked response | Chosen. To bound its cost, it lasts for only 5 s after an expiry. A caller had the lock 16.3 s after its release, instead of 4.6, and the queue drains at only two abandoned waiters a second. |
+| The same, extended by each failed test | Undone. An independent test by a model showed that it sustains itself without any proxy: 30 callers with a timeout of 3 s gave up during the tests, and one expiry cut their holds from 207 in 5 s to under 10, for good. |
 
 It costs a waiter that has waited for 100 ms one read of the key's history, at most once a second for a key without expiries. For 5 s after an expiry, handoffs take 330 ms longer.
 

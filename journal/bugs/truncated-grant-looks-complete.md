@@ -14,7 +14,7 @@ That response ended with its connection, to avoid haproxy's delay of chunks. hap
 
 ## Fix
 
-The response is chunked, and the test waits out haproxy's 200 ms.
+The response is chunked, and the test waits out haproxy's 200 ms. A call with HTTP/1.0, as from nginx, has no chunks, and so gets no test.
 
 ## Test
 

@@ -22,7 +22,8 @@ import (
 const (
 	// minAbandonedWait is the shortest wait after which a caller is expected to give up.
 	minAbandonedWait = 100 * time.Millisecond
-	// maxExpiryAge is the time for which an expiry in the history of a key, or a failed test, makes its waiters test their connections.
+	// maxExpiryAge is the time for which an expiry in the history of a key makes its waiters test their connections.
+	// A failed test must not extend it: the tests' own delay makes callers give up.
 	maxExpiryAge = 5 * time.Second
 	// A test writes connectionTestCount spaces, and waits for connectionTestDelay after each. The first causes the caller's
 	// reset, after haproxy has delayed it by 200 ms, and a proxy may notice that only at a later one.
@@ -32,23 +33,18 @@ const (
 
 var errAbandonedWaiter = fmt.Errorf("%w: the caller has closed its connection, and its grant is released", client.ErrUnknown)
 
-// expiryChecks is indexed by the hash of a key.
-type expiryChecks [256]struct {
-	// lastCheck is the sum of that hash and of the Unix second in which the key's history had no recent expiry. It limits
-	// a busy lock to one such read a second.
-	lastCheck atomic.Uint64
-	// abandonedAt is the Unix time in milliseconds of the last failed test.
-	abandonedAt atomic.Int64
-}
+// expiryChecks holds the sum of a key's hash and of the Unix second in which its history had no recent expiry. It limits
+// a busy lock to one such read a second.
+type expiryChecks [256]atomic.Uint64
 
 // checkCallerAfterGrant releases the lease with token, which the LOCK_ENQUEUE request has got after wait, if its caller has gone.
 // A repetition of an idempotency key may have got the same lease, so that one stays.
 func (s *service) checkCallerAfterGrant(ctx context.Context, request *api.Request, token uint64, wait time.Duration) error {
 	call := getSender(ctx).waitingCall
-	if call == nil || wait < minAbandonedWait || len(request.IdempotencyKey) > 0 || !s.hasRecentExpiry(ctx, request.Key) || call.isCallerConnected() {
+	if call == nil || !call.request.ProtoAtLeast(1, 1) || wait < minAbandonedWait || len(request.IdempotencyKey) > 0 ||
+		!s.hasRecentExpiry(ctx, request.Key) || call.isCallerConnected() {
 		return nil
 	}
-	s.expiryChecks[xxh3.Hash(request.Key)%uint64(len(s.expiryChecks))].abandonedAt.Store(time.Now().UnixMilli())
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
 	defer cancel()
 	s.releaseGrant(ctx, request, token)
@@ -62,11 +58,8 @@ func (s *service) releaseGrant(ctx context.Context, request *api.Request, token 
 
 func (s *service) hasRecentExpiry(ctx context.Context, key []byte) bool {
 	hash, now := xxh3.Hash(key), time.Now()
-	slot, check := &s.expiryChecks[hash%uint64(len(s.expiryChecks))], hash+uint64(now.Unix())
-	if now.Sub(time.UnixMilli(slot.abandonedAt.Load())) < maxExpiryAge {
-		return true
-	}
-	if slot.lastCheck.Load() == check {
+	lastCheck, check := &s.expiryChecks[hash%uint64(len(s.expiryChecks))], hash+uint64(now.Unix())
+	if lastCheck.Load() == check {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, grantCheckTimeout)
@@ -76,13 +69,13 @@ func (s *service) hasRecentExpiry(ctx context.Context, key []byte) bool {
 		return lease.State == client.LeaseExpired && now.Sub(lease.EndedAt) < maxExpiryAge
 	})
 	if !hasExpiry {
-		slot.lastCheck.Store(check)
+		lastCheck.Store(check)
 	}
 	return hasExpiry
 }
 
 // isCallerConnected sends the status 200, and reports whether the connection outlasts the test.
-// The response stays chunked: one that ends with its connection would look complete behind a proxy after a crash.
+// It needs a chunked response, and so HTTP/1.1: one that ends with its connection would look complete behind a proxy after a crash.
 func (c *httpCall) isCallerConnected() bool {
 	if c.heartbeats == nil {
 		c.startUnaryHeartbeats()
