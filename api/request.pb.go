@@ -673,6 +673,7 @@ type Response struct {
 	// failed_condition is the index of the transaction's first false condition.
 	FailedCondition uint32 `protobuf:"varint,18,opt,name=failed_condition,json=failedCondition,proto3" json:"failed_condition,omitempty"`
 	// greeting comes with call_id 0 in the first frame: with OK to accept the connection, or with WRONG_SERVER.
+	// With OVERLOADED, it has the ticket for a client beyond the connection limit.
 	Greeting *Greeting `protobuf:"bytes,20,opt,name=greeting,proto3" json:"greeting,omitempty"`
 	// predecessor_cluster_ids accompanies cluster_id. It lists the clusters that this cluster has replaced, as declared
 	// by an operator's restore. A client follows another cluster only if this list has the ID of its own.

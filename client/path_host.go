@@ -52,6 +52,7 @@ func (h pathHost) FetchTicket(p *datagram.Path) {
 			return
 		}
 		context.AfterFunc(ctx, func() { socket.Close() })
+		// A rejection at the connection limit has a greeting too.
 		response, _ := transport.ReadResponseOrGreeting(frame.NewReader(socket, api.MaxClientFrameBytes))
 		h.lock()
 		defer h.unlock()

@@ -28,8 +28,8 @@ type rejection struct {
 	error
 }
 
-// wrongServerError rejects a Hello that expects another server than greeting describes.
-type wrongServerError struct {
+// greetingError adds a greeting to a rejection: it describes an unexpected server, or has a ticket beyond the connection limit.
+type greetingError struct {
 	greeting *api.Greeting
 	error
 }
@@ -211,13 +211,17 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 	}
 	greeting := transport.NewGreeting(hello, s.config.Name, s.config.Address, s.clusterID.Load())
 	if err := transport.CheckRecipient(hello, greeting); err != nil {
-		return rejection{api.Status_STATUS_WRONG_SERVER, wrongServerError{greeting, err}}
+		return rejection{api.Status_STATUS_WRONG_SERVER, greetingError{greeting, err}}
 	}
 	if accepted.isMember {
 		reader.SetLimit(host.MaxMemberFrameBytes)
 		accepted.heartbeatKeys = s.heartbeats.addKeys(accepted.conn, false)
 	} else if err := s.config.Connections.Acquire(accepted.identity.Name, accepted.identity.getConnectionCost()); err != nil {
-		return rejection{api.Status_STATUS_OVERLOADED, fmt.Errorf("%s: %w", s.config.Name, err)}
+		err = fmt.Errorf("%s: %w", s.config.Name, err)
+		if greeting.Ticket = issued; issued != nil { // UDP sessions have their own limit, and end without a new ticket.
+			err = greetingError{greeting, err}
+		}
+		return rejection{api.Status_STATUS_OVERLOADED, err}
 	} else {
 		reader.SetLimit(api.MaxClientFrameBytes)
 		accepted.openAccounts(s.config.Buffers, reader)

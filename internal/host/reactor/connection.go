@@ -78,8 +78,8 @@ func (s *Server) reject(accepted *connection, reason rejection) {
 		accepted.sharedLink.end(reason) // The remote side reads only member messages.
 		return
 	}
-	mismatch, _ := errors.AsType[wrongServerError](reason.error)
-	accepted.output.AddMessage(&api.Response{Status: reason.status, Message: reason.Error(), Greeting: mismatch.greeting})
+	detail, _ := errors.AsType[greetingError](reason.error)
+	accepted.output.AddMessage(&api.Response{Status: reason.status, Message: reason.Error(), Greeting: detail.greeting})
 	accepted.output.Finish()
 }
 

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/limiter"
 	"github.com/epochkv/epochkv/internal/security"
 	"github.com/epochkv/epochkv/internal/security/ticket"
+	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -70,6 +72,30 @@ func TestLifetimeOfATicketIsThatOfItsKey(t *testing.T) {
 			t.Errorf("the lifetime is %v with isShortLived %t, expected %v", actual, isShortLived, expected)
 		}
 	}
+}
+
+func TestRejectionAtTheConnectionLimitHasATicket(t *testing.T) {
+	if eventLoopCount == 0 {
+		t.Skip("a server without event loops has no datagram sockets, and issues no ticket")
+	}
+	keys := &ticket.Keyring{}
+	keys.RotateIfDue(rand.Reader, true, nil, 0)
+	config := Config{ClusterKeys: keys, Security: newMemberSecurity(t), Connections: &limiter.Pool{MaxTotal: 1}}
+	config.Security.Authenticate = func(tls.ConnectionState) (Identity, error) {
+		return Identity{
+			Name: "tenant", CheckValidity: func() error { return nil },
+			EncodeClaims: func() ([]byte, time.Time) { return nil, time.Now().Add(time.Hour) },
+		}, nil
+	}
+	server, dialer := startServerWithDatagrams(t, config), transport.Dialer{TLS: config.Security.DialTLS, WantsTicket: true}
+	dialClient(t, dialer, server.address).expectOpenConnection(t)
+	rejected := dialClient(t, dialer, server.address)
+	response, err := transport.ReadResponseOrGreeting(rejected.reader)
+	requireNoError(t, err)
+	if _, isValid := keys.Open(response.GetGreeting().GetTicket().GetSealed()); !isValid || response.Status != api.Status_STATUS_OVERLOADED {
+		t.Errorf("the response is %v, expected STATUS_OVERLOADED with a valid ticket", response)
+	}
+	rejected.expectClosedConnection(t)
 }
 
 func withdrawKeys(keys *ticket.Keyring) {

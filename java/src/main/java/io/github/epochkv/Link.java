@@ -193,6 +193,9 @@ abstract class Link {
             peer.markBusy();
         }
         if (response.callId == 0 && response.status != Status.OK) {
+            if (response.status == Status.OVERLOADED && response.greeting != null && this instanceof TcpLink connection) {
+                pool.tickets.handleLimitRejection(connection, response.greeting);
+            }
             fail(response.status == Status.PERMISSION_DENIED ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE, response.describeStatus());
         } else if (response.callId == 0 && response.greeting != null) {
             handleGreeting(response.greeting);
@@ -237,7 +240,7 @@ abstract class Link {
     /** Blocks, and returns one of the addresses that the host name stands for. Each failure moves on to the next. */
     final InetSocketAddress resolveAddress() throws UnknownHostException {
         boolean hasFailed = addressIndex != 0 || peer.lastError != null;
-        InetAddress[] candidates = hasFailed ? HostNames.resolveAgain(getHost()) : InetAddress.getAllByName(getHost());
+        InetAddress[] candidates = peer.knownAddresses.resolveHost(getHost(), hasFailed ? HostNames::resolveAgain : InetAddress::getAllByName);
         int port = Integer.parseInt(peer.address.substring(peer.address.lastIndexOf(':') + 1));
         return new InetSocketAddress(candidates[Math.floorMod(addressIndex, candidates.length)], port);
     }

@@ -25,6 +25,7 @@ final class Peer {
     final TcpLink connection;
     final DatagramLink datagrams;
     final Throttle throttle;
+    final KnownAddresses knownAddresses = new KnownAddresses();
     /** The last failure since a link has become usable, or null. */
     volatile EpochKvException lastError;
     long failedAt;

@@ -104,6 +104,13 @@ final class Tickets {
         }
     }
 
+    /** Takes the ticket from a rejection at a node's connection limit. That completes a fetch, and closes its link. */
+    void handleLimitRejection(TcpLink link, Response.Greeting greeting) throws ProtocolException {
+        if (link == fetcher && greeting.ticket() != null && pool.acceptCluster(greeting.clusterId())) {
+            handleOffer(link, greeting.ticket());
+        }
+    }
+
     /** Discards ticket, unless it has been replaced. */
     void revokeTicket(Ticket ticket) {
         current = current == ticket ? null : current;
