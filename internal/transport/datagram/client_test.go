@@ -158,6 +158,26 @@ func TestClientEndsABusyJoinedConnectionWithItsTicket(t *testing.T) {
 	}
 }
 
+func TestBlockedClientStaysOnTCPWhenItsJoinedConnectionEnds(t *testing.T) {
+	c := newIdleCluster(t, 2)
+	c.ticketLifetime = time.Minute
+	c.runFor(time.Second)
+	n := c.nodes[1]
+	c.send(n, &api.Request{Operation: api.Operation_OPERATION_WATCH})
+	for n.dropsPacket = dropAll; len(c.failures) == 0 && c.now < 2*time.Minute; {
+		c.runFor(200 * time.Millisecond)
+	}
+	if len(c.failures) != 1 || c.now < 50*time.Second {
+		t.Fatalf("%d link failures at %v, expected one at the ticket's end", len(c.failures), c.now)
+	}
+	if c.queue(n, newRead(0)) {
+		t.Error("a read waits for a join after the ticket's end, expected it to take TCP")
+	}
+	n.dropsPacket = nil
+	c.runFor(2*maxJoinInterval + connectionIdleTimeout)
+	c.expectOnlyPackets()
+}
+
 func TestRefusedConnectionReplacesTheTicket(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.nodes[0].refusal = RefusalTicket

@@ -38,6 +38,9 @@ func (c *Client) checkTicket(p *Path, now time.Duration) {
 // checkJoinedConnection ends the connection of p with its ticket. Whoever once had the cluster key would not.
 func (c *Client) checkJoinedConnection(p *Path, now time.Duration) {
 	if held := p.connection.ticket; held != nil && c.isDue(held.expiresAt, now) {
+		if p.connection.isGreeted && p.session == nil && p.join != nil { // TCP works, and a join has had no answer.
+			p.needsConnection = true
+		}
 		c.closeConnection(p)
 		c.fail(p, errTicketExpired)
 	}
