@@ -22,3 +22,4 @@ A client without a ticket is rejected as before.
 ## Test
 
 `TestRejectionAtTheConnectionLimitHasATicket`. The Java side has no test in the repository.
+In one run on real processes, with tickets of at most 30 s and full nodes for over a minute, both Go clients and the new Java client kept their 8 leases of 10 s. The Java client of 0.4.0 lost all.

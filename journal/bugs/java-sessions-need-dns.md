@@ -21,3 +21,4 @@ Not covered: a DNS server that does not answer delays each join by the resolver'
 ## Test
 
 `KnownAddressesTest`.
+In one run on real processes, with tickets of at most 30 s and SERVFAIL for about a minute, the new client kept its 8 leases of 10 s. That of 0.4.0 lost all.

@@ -20,3 +20,4 @@ Setting the flag at the silence itself would also have changed every ordinary ou
 ## Test
 
 `TestBlockedClientStaysOnTCPWhenItsJoinedConnectionEnds`.
+In one run of 90 s on real processes, with tickets of at most 25 s, the new client kept its 4 leases of 3 s. That of 0.4.0, which still has the fault, lost all and waited for 4.4 s.
